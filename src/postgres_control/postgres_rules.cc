@@ -7,6 +7,7 @@
 #include "postgres_control/promotion/demotion_plans.h"
 #include "postgres_control/promotion/timeline_reservation.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 
@@ -16,9 +17,9 @@ void PostgresRules::amend_configuration(Configuration& next, const SealedLog& lo
   reserve_timeline(next, log.base, log.responses, log.snapshot);
   record_archived_lsn(next, log);
   if (next.primary.name != log.base.primary.name) {
-    next.settings.erase(kAsynchronousSetting);
+    kAsynchronyField.clear_value(next);
   } else if (is_primary_asynchronous(log.base, log.responses, log.snapshot)) {
-    next.settings.try_emplace(kAsynchronousSetting, kAsynchronousObserved);
+    mark_asynchronous(next);
   }
 }
 

@@ -1,14 +1,20 @@
 #include "protocol/asynchronous_primary.h"
 
+#include "protocol/safety_fields.h"
+
 namespace walwitness {
 
 bool is_marked_asynchronous(const Configuration& configuration) {
-  return configuration.settings.contains(kAsynchronousSetting);
+  return kAsynchronyField.has_value(configuration);
 }
 
 bool is_marked_detaching(const Configuration& configuration) {
-  const auto entry = configuration.settings.find(kAsynchronousSetting);
-  return entry != configuration.settings.end() && entry->second == kAsynchronousDetaching;
+  return kAsynchronyField.get_value(configuration) == Asynchrony::kDetaching;
+}
+
+void mark_asynchronous(Configuration& configuration) {
+  if (is_marked_asynchronous(configuration)) return;
+  kAsynchronyField.set_value(configuration, Asynchrony::kObserved);
 }
 
 bool has_confirmed_synchronous(const Configuration& configuration, const StreamStatus& status) {

@@ -13,10 +13,6 @@
 
 namespace walwitness {
 
-/// A key of Configuration::settings: the end of the log at the last promotion that may have lost
-/// commits. A node that was left behind can hold their only copy. Not set for kNative.
-inline const std::string kDataLossSetting = "data_loss_lsn";
-
 /// A key of Configuration::settings: the registry key in which a cluster manager, such as Patroni,
 /// names its leader. No other node becomes the primary, and no controller starts a promotion.
 inline const std::string kLeaderKeySetting = "leader_key";

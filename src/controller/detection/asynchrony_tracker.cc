@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -56,7 +57,7 @@ void AsynchronyTracker::set_mark(const Configuration& probed) {
         (is_marked_asynchronous(active) && is_newer(active, probed))) {
       return false;
     }
-    active.settings.try_emplace(kAsynchronousSetting, kAsynchronousObserved);
+    mark_asynchronous(active);
     ++active.revision;
     // A running attempt would activate a configuration without the mark, so it loses its claim.
     if (stored.record.pending) stored.record.pending->attempt_id = kRevokedAttemptId;
@@ -70,7 +71,7 @@ void AsynchronyTracker::remove_mark(const Configuration& confirmed) {
   start_update(confirmed.stream,
                make_configuration_edit(confirmed.stream, [confirmed](Configuration& active) {
                  return active.term == confirmed.term && active.revision == confirmed.revision &&
-                        active.settings.erase(kAsynchronousSetting) > 0;
+                        kAsynchronyField.clear_value(active);
                }));
 }
 
@@ -78,7 +79,7 @@ void AsynchronyTracker::remove_mark(const Configuration& confirmed) {
 void AsynchronyTracker::start_update(const std::string& stream, StreamUpdate::Edit edit) {
   auto on_updated = [this, stream](const Result<StoredStream>& updated) {
     if (!updated) {
-      log_warning("stream {}: cannot update {}: {}", stream, kAsynchronousSetting, updated.error());
+      log_warning("stream {}: cannot update asynchronous_primary: {}", stream, updated.error());
     } else if (is_marked_asynchronous(updated->record.active)) {
       log_warning("stream {}: refusing promotions: the primary is asynchronous", stream);
     } else {

@@ -7,7 +7,7 @@
 
 namespace walwitness {
 
-/// Keeps kAsynchronousSetting in one stream's record. It sets the mark when a probe finds the
+/// Keeps kAsynchronyField in one stream's record. It sets the mark when a probe finds the
 /// primary asynchronous, and removes it when first every witness and then a probe find otherwise.
 class AsynchronyTracker {
  public:

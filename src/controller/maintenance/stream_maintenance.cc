@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "protocol/log_gap.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -48,7 +49,7 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
   }
   if (is_log_gap_closed(active, *status)) {
     Configuration edited = active;
-    edited.settings.erase(kLogGapSetting);
+    kLogGapEndField.clear_value(edited);
     start_edit(stream, std::move(edited), "a replica has resynced past the gap in the log");
   }
   if (status->is_primary_connected) maintain_archive(active, *status);
@@ -62,10 +63,10 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
     // data loss, a replica is usable only once the driver has verified its log. Another database's
     // driver can need the replica's connection for that.
     if (!is_native) track_connection(slot.slot.replica, slot.is_connected);
-    const bool is_configured = slot.is_connected && !has_external_leader(active) &&
-                               !reconnected_nodes_.contains(slot.slot.replica) &&
-                               (!active.settings.contains(kDataLossSetting) ||
-                                configured_nodes_.contains(slot.slot.replica));
+    const bool is_configured =
+        slot.is_connected && !has_external_leader(active) &&
+        !reconnected_nodes_.contains(slot.slot.replica) &&
+        (!kDataLossLsnField.has_value(active) || configured_nodes_.contains(slot.slot.replica));
     const Member* replica =
         is_configured ? nullptr : find_member(active.replicas, slot.slot.replica);
     if (replica) disconnected_nodes.push_back(*replica);

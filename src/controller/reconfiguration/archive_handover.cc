@@ -1,7 +1,7 @@
 #include "controller/reconfiguration/archive_handover.h"
 
 #include <algorithm>
-#include <charconv>
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -36,20 +36,11 @@ std::optional<Lsn> find_archived_lower_bound(const SealedLog& log) {
     start_lsn = std::min(start_lsn.value_or(kMaxLsn), status->start_lsn);
   }
   if (!start_lsn || log.base.history.empty()) return std::nullopt;
-  return get_recorded_archived_lsn(log.base).value_or(
+  return kArchivedLsnField.get_value(log.base).value_or(
       std::min(*start_lsn, log.base.history.back().start_lsn));
 }
 
 }  // namespace
-
-std::optional<Lsn> get_recorded_archived_lsn(const Configuration& configuration) {
-  const auto setting = configuration.settings.find(kArchivedLsnSetting);
-  if (setting == configuration.settings.end()) return std::nullopt;
-  const std::string_view text = setting->second;
-  Lsn lsn;
-  std::from_chars(text.begin(), text.end(), lsn.value);
-  return lsn;
-}
 
 ArchiveState choose_archive_state(const SealedLog& log) {
   ArchiveState state = find_witness_state(log);
@@ -91,10 +82,7 @@ Status check_archive_backlog(const Configuration& base, const StatusSnapshot& sn
 }
 
 void record_archived_lsn(Configuration& next, const SealedLog& log) {
-  next.settings.erase(kArchivedLsnSetting);
-  if (const std::optional<Lsn> lsn = choose_archive_state(log).archived_lsn) {
-    next.settings[kArchivedLsnSetting] = std::to_string(lsn->value);
-  }
+  kArchivedLsnField.set_value(next, choose_archive_state(log).archived_lsn);
 }
 
 }  // namespace walwitness

@@ -5,16 +5,11 @@
 /// Carries the state of a database's archive from one term to the next. Performs no I/O.
 namespace walwitness {
 
-/// A key of Configuration::settings: ArchiveState::archived_lsn at the start of the term.
-inline const std::string kArchivedLsnSetting = "archived_lsn";
-
-std::optional<Lsn> get_recorded_archived_lsn(const Configuration& configuration);
-
 /// Returns the state for the next witness. If neither a witness nor the sealed primary has one, all
 /// log that is not known to be archived counts as unarchived.
 ArchiveState choose_archive_state(const SealedLog& log);
 
-/// Sets kArchivedLsnSetting in `next`, or removes it for a database without an archive.
+/// Sets kArchivedLsnField in `next`, or removes it for a database without an archive.
 void record_archived_lsn(Configuration& next, const SealedLog& log);
 
 /// Fails if the primary can have the only copy of log that the archive lacks, which a rejoin would

@@ -1,6 +1,7 @@
 #include "controller/reconfiguration/archive_handover.h"
 
 #include "controller/decision_testing.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -47,11 +48,11 @@ TEST_F(ArchiveHandoverTest, TakesTheNewerPositionOfTheSealedPrimary) {
 
 TEST_F(ArchiveHandoverTest, KeepsTheRecordedPositionWithoutAnyWitness) {
   add_database("east", /*has_archive=*/true);
-  base_.settings[kArchivedLsnSetting] = "300";
+  kArchivedLsnField.set_value(base_, Lsn{300});
   EXPECT_EQ(choose_state(), (ArchiveState{.archived_lsn = Lsn{300}, .retained_lsn = Lsn{300}}));
   Configuration next;
   record_archived_lsn(next, get_log());
-  EXPECT_EQ(next.settings.at(kArchivedLsnSetting), "300");
+  EXPECT_EQ(kArchivedLsnField.get_value(next), Lsn{300});
 }
 
 TEST_F(ArchiveHandoverTest, CountsTheWholeTermAsUnarchivedWithoutARecordedPosition) {
@@ -63,10 +64,10 @@ TEST_F(ArchiveHandoverTest, CountsTheWholeTermAsUnarchivedWithoutARecordedPositi
 TEST_F(ArchiveHandoverTest, HasNoPositionIfThePrimaryDoesNotArchive) {
   add_database("home", /*has_archive=*/false);
   add_database("east", /*has_archive=*/true);
-  base_.settings[kArchivedLsnSetting] = "300";
+  kArchivedLsnField.set_value(base_, Lsn{300});
   Configuration next = base_;
   record_archived_lsn(next, get_log());
-  EXPECT_FALSE(next.settings.contains(kArchivedLsnSetting));
+  EXPECT_FALSE(kArchivedLsnField.has_value(next));
 }
 
 TEST_F(ArchiveHandoverTest, RefusesASwitchoverOfAnArchivingPrimaryWithoutItsWitness) {

@@ -5,10 +5,10 @@
 #include "base/check.h"
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
-#include "protocol/log_gap.h"
 #include "protocol/override_term.h"
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -618,8 +618,8 @@ void Attempt::start_activation() {
   enter_step(Step::kActivate);
   next_ = build_next_configuration(base_, record_.claimed_term, choice_.primary, choice_.witness,
                                    outcome_.end_lsn);
-  if (choice_.primary.name != base_.primary.name) next_.settings.erase(kLogGapSetting);
-  if (outcome_.has_log_gap) next_.settings[kLogGapSetting] = std::to_string(outcome_.end_lsn.value);
+  if (choice_.primary.name != base_.primary.name) kLogGapEndField.clear_value(next_);
+  if (outcome_.has_log_gap) kLogGapEndField.set_value(next_, outcome_.end_lsn);
   if (request_.policy.is_forced()) set_override_term(next_, next_.term);
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
   next_.history = plan_history(next_, witness_request_.slots, options_.history_limits);

@@ -4,6 +4,7 @@
 #include "controller/reconfiguration/archive_handover.h"
 #include "postgres_control/archive/archive_plan.h"
 #include "postgres_control/promotion/timeline_reservation.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kArchiveTimeout = std::chrono::seconds(20);
 
 Status check_inherited_files(ClusterClient& client, const Configuration& configuration) {
   ASSIGN_OR_RETURN(const NodeState state, client.read_state(configuration, configuration.primary));
-  if (!state.has_archive && !get_recorded_archived_lsn(configuration)) return {};
+  if (!state.has_archive && !kArchivedLsnField.get_value(configuration)) return {};
   ASSIGN_OR_RETURN(const StreamStatus witness, client.get_stream_status(configuration));
   const ArchiveState& archive = witness.archive;
   if (!state.has_archive) {

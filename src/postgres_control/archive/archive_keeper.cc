@@ -10,6 +10,7 @@
 #include "postgres_control/promotion/timeline_plan.h"
 #include "postgres_control/promotion/timeline_reservation.h"
 #include "protocol/archive_messages.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -304,7 +305,7 @@ void ArchiveKeeper::read_state(const Configuration& configuration, Duration time
   NodeSession& session = sessions_.open_session(
       make_admin_options(configuration, configuration.primary.address), timeout,
       [on_done](Error error) { on_done(make_error(std::move(error))); });
-  const ArchiveState recorded{.archived_lsn = get_recorded_archived_lsn(configuration)};
+  const ArchiveState recorded{.archived_lsn = kArchivedLsnField.get_value(configuration)};
   const bool has_promoted = get_reserved_timeline(configuration) != 0;
   auto on_state = [=, &session](const NodeState& state) {
     if (state.is_in_recovery) return session.finish(on_done, ArchiveState{});

@@ -5,12 +5,13 @@
 #include "postgres_control/node/server_program.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/promotion/timeline_reservation.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 
 void pass_on_archive_position(const OperationContext& context, const Configuration& configuration,
                               const NodeState& former_primary, const Task& on_done) {
-  const std::optional<Lsn> sealed_lsn = get_recorded_archived_lsn(configuration);
+  const std::optional<Lsn> sealed_lsn = kArchivedLsnField.get_value(configuration);
   // Only a seal has verified that the node's log is the stream's.
   if (!sealed_lsn || !former_primary.has_archive || former_primary.is_in_recovery ||
       former_primary.promised_term != configuration.term) {

@@ -10,6 +10,7 @@
 #include "postgres_control/readiness/failover_checks.h"
 #include "postgres_control/readiness/node_checks.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -114,7 +115,7 @@ Status create_stream(ClusterClient& client, const ClusterState& cluster,
   creation.primary = request.primary.member.name;
   // The witness stands in for a synchronous standby that has left the primary but not reached it.
   creation.require_replica = false;
-  creation.settings[kAsynchronousSetting] = kAsynchronousObserved;
+  creation.settings.insert(kAsynchronyField.encode_value(Asynchrony::kObserved));
   if (request.options.module.empty()) creation.settings.emplace(kRequireModuleSetting.key, "warn");
   RETURN_IF_ERROR(register_node(client, creation.stream, request.primary));
   for (const NodeSpecification& standby : request.standbys) {

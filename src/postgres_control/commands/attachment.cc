@@ -9,6 +9,7 @@
 #include "postgres_control/patroni/patroni.h"
 #include "postgres_control/readiness/node_checks.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -339,7 +340,7 @@ Status Attachment::remove_asynchronous_mark() {
       return make_error(ErrorCode::kConflict, "stream {} has changed to term={} revision={}",
                         stream_, active.term, active.revision);
     }
-    return active.settings.erase(kAsynchronousSetting) > 0;
+    return kAsynchronyField.clear_value(active);
   });
 }
 

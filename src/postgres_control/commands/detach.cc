@@ -14,6 +14,7 @@
 #include "postgres_control/patroni/patroni.h"
 #include "postgres_control/patroni/patroni_slots.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -235,8 +236,7 @@ Status mark_detaching(ClusterClient& client, const Configuration& checked) {
                         "stream {} has changed to term={}; run the command again", active.stream,
                         active.term);
     }
-    return std::exchange(active.settings[kAsynchronousSetting], kAsynchronousDetaching) !=
-           kAsynchronousDetaching;
+    return kAsynchronyField.set_value(active, Asynchrony::kDetaching);
   });
 }
 

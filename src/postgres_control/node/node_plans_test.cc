@@ -8,6 +8,7 @@
 #include "postgres_control/node/statements.h"
 #include "postgres_control/promotion/timeline_reservation.h"
 #include "postgres_control/promotion/wal_sample.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -76,7 +77,7 @@ TEST(CompleteLogTest, WaitsForReplayAndForTheStreamsTimeline) {
 TEST(CompleteLogTest, NeedsNoReservedTimelineOfWhichTheStreamHasNoLog) {
   Synchronize request{.end_lsn = kForkLsn,
                       .adapter_metadata = encode_metadata(make_second_timeline())};
-  request.base.settings[kTimelineSetting] = "2";
+  kTimelineField.set_value(request.base, 2);
   EXPECT_TRUE(*has_complete_log(request, make_standby(kForkLsn)));
   EXPECT_FALSE(*has_complete_log(request, make_standby(Lsn{0x2000000})));
   EXPECT_EQ(has_complete_log(request, make_standby(kForkLsn + 8)).error().code,
@@ -210,7 +211,7 @@ TEST(DatabaseStatusTest, TrustsNoLogThatAMissedPromotionMayHaveDropped) {
   };
   NodeState state = make_standby(kForkLsn + 8);
   EXPECT_EQ(get_commit_lsn(state), kForkLsn + 8);
-  configuration.settings[kDataLossSetting] = std::to_string(kForkLsn.value);
+  kDataLossLsnField.set_value(configuration, kForkLsn);
   EXPECT_EQ(get_commit_lsn(state), Lsn{});
   NodeState behind = make_standby(kForkLsn);
   EXPECT_EQ(get_commit_lsn(behind), Lsn{});
@@ -225,7 +226,7 @@ TEST(DatabaseStatusTest, WaitsForLocalReplayAlsoAfterAMissedTermThatDroppedNothi
   Configuration configuration = make_configuration();
   configuration.history.push_back({Term{4}, kForkLsn});
   configuration.history.push_back({Term{5}, kForkLsn + 16});
-  configuration.settings[kDataLossSetting] = std::to_string(kForkLsn.value + 16);
+  kDataLossLsnField.set_value(configuration, kForkLsn + 16);
   NodeState state = make_standby(kForkLsn + 8);
   EXPECT_TRUE(may_replay_dropped_log(configuration, state));
   state.is_end_exact = true;

@@ -6,6 +6,7 @@
 #include "controller/database/database_driver.h"
 #include "controller/reconfiguration/handover.h"
 #include "postgres/cluster_metadata.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -22,7 +23,7 @@ struct DataLoss {
   Lsn get_replaced_start() const { return kept_lsn < end_lsn ? kept_lsn : kMaxLsn; }
 };
 
-/// Oldest first. A record that release 0.2.0 stored can have kDataLossSetting without this list.
+/// Oldest first. A record that release 0.2.0 stored can have kDataLossLsnField without this list.
 std::vector<DataLoss> list_data_losses(const Configuration& configuration) {
   std::vector<DataLoss> losses;
   const auto setting = configuration.settings.find(kDataLossesSetting);
@@ -80,13 +81,11 @@ void record_data_loss(Configuration& next, const SealedLog& log) {
                         loss.end_lsn.value);
   }
   next.settings[kDataLossesSetting] = text;
-  next.settings[kDataLossSetting] = std::to_string(log.outcome.end_lsn.value);
+  kDataLossLsnField.set_value(next, log.outcome.end_lsn);
 }
 
 Lsn get_data_loss_lsn(const Configuration& configuration) {
-  const auto setting = configuration.settings.find(kDataLossSetting);
-  if (setting == configuration.settings.end()) return {};
-  return Lsn{parse_unsigned(setting->first, setting->second).value_or(kMaxLsn.value)};
+  return kDataLossLsnField.get_value(configuration).value_or(Lsn{});
 }
 
 Lsn get_previous_data_loss_lsn(const Configuration& configuration) {

@@ -9,12 +9,10 @@
 #include "postgres_control/node/statements.h"
 #include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
-
-/// A key of Configuration::settings: "NAME:INCARNATION" of the primary that is demoted.
-const std::string kDemotedSetting = "demoted_primary";
 
 // One row: the PIDs of the successor's WAL sender, the checkpointer and the archiver, and those to
 // terminate. A WAL sender delays the shutdown until its client has confirmed all log, and a logical
@@ -52,10 +50,6 @@ done) >/dev/null 2>&1 &
 trap 'is_ended=1' TERM; kill -INT $server; [ -z "$pids" ] || kill $pids
 for _ in $(seq 200); do [ "$is_ended" ] && break; sleep 0.01; done; :)sh";
 
-std::string format_demoted_node(const std::string& name, Incarnation incarnation) {
-  return fmt::format("{}:{}", name, incarnation.value);
-}
-
 /// Returns true unless the primary is being replaced because of a fault, after which it may be
 /// unable to send its log.
 bool is_primary_healthy(const SealedLog& log) {
@@ -88,26 +82,23 @@ void choose_demotion(Configuration& next, const SealedLog& log) {
   const Member& primary = log.base.primary;
   // A term that keeps its primary can precede that node's promotion.
   if (next.primary.name == primary.name) return;
-  next.settings.erase(kDemotedSetting);
+  kDemotedPrimaryField.clear_value(next);
   if (has_external_leader(next) || !log.outcome.data_loss.empty() || !is_primary_healthy(log) ||
       has_other_candidate(next, log)) {
     return;
   }
-  next.settings[kDemotedSetting] = format_demoted_node(primary.name, primary.incarnation);
+  kDemotedPrimaryField.set_value(next, DemotedPrimary{primary.name, primary.incarnation});
 }
 
 const Member* find_demoted_node(const Configuration& configuration) {
-  const auto setting = configuration.settings.find(kDemotedSetting);
-  if (setting == configuration.settings.end()) return nullptr;
-  return find_member(configuration.replicas, setting->second.substr(0, setting->second.rfind(':')));
+  const std::optional<DemotedPrimary> demoted = kDemotedPrimaryField.get_value(configuration);
+  return demoted ? find_member(configuration.replicas, demoted->name) : nullptr;
 }
 
 bool is_awaiting_demotion(const Configuration& configuration, const std::string& node,
                           const NodeState& state) {
-  const auto setting = configuration.settings.find(kDemotedSetting);
-  return setting != configuration.settings.end() && !state.is_in_recovery &&
-         state.metadata.system_id == configuration.system_id &&
-         setting->second == format_demoted_node(node, state.incarnation);
+  return !state.is_in_recovery && state.metadata.system_id == configuration.system_id &&
+         kDemotedPrimaryField.get_value(configuration) == DemotedPrimary{node, state.incarnation};
 }
 
 Result<Statements> plan_demotion(const Configuration& configuration, const std::string& node,

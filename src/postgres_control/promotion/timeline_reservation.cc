@@ -1,6 +1,6 @@
 #include "postgres_control/promotion/timeline_reservation.h"
 
-#include <charconv>
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -19,12 +19,7 @@ bool is_promotion(const Configuration& next, const Configuration& base,
 }  // namespace
 
 uint32_t get_reserved_timeline(const Configuration& configuration) {
-  const auto setting = configuration.settings.find(kTimelineSetting);
-  if (setting == configuration.settings.end()) return 0;
-  const std::string_view text = setting->second;
-  uint32_t timeline = 0;
-  std::from_chars(text.begin(), text.end(), timeline);
-  return timeline;
+  return kTimelineField.get_value(configuration).value_or(0);
 }
 
 void reserve_timeline(Configuration& next, const Configuration& base,
@@ -46,8 +41,7 @@ void reserve_timeline(Configuration& next, const Configuration& base,
     if (!status || !*status) continue;
     used_timeline = std::max(used_timeline, (*status)->archive.foreign_timeline);
   }
-  next.settings[kTimelineSetting] =
-      std::to_string(used_timeline + 1 + (has_archive ? kSkippedTimelineCount : 0));
+  kTimelineField.set_value(next, used_timeline + 1 + (has_archive ? kSkippedTimelineCount : 0));
 }
 
 }  // namespace walwitness

@@ -1,8 +1,7 @@
 #include "witness/commit/acknowledger.h"
 
 #include <algorithm>
-
-#include "protocol/log_gap.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 
@@ -75,7 +74,7 @@ bool Acknowledger::protects_slot(const Slot& slot) const {
 
 bool Acknowledger::may_acknowledge() const {
   const Configuration& configuration = context_.metadata.configuration;
-  return (!configuration.require_replica && !configuration.settings.contains(kLogGapSetting)) ||
+  return (!configuration.require_replica && !kLogGapEndField.has_value(configuration)) ||
          (std::ranges::any_of(context_.metadata.slot_table.slots,
                               [this](const Slot& slot) { return protects_slot(slot); }) &&
           has_active_slot(context_.store.get_durable_slots()));

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/units.h"
-#include "protocol/log_gap.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -47,7 +47,7 @@ void ServiceReporter::sample_lags(TimePoint now) {
 
 std::string ServiceReporter::describe_throttle() const {
   if (!acknowledger_.may_acknowledge()) {
-    if (context_.metadata.configuration.settings.contains(kLogGapSetting)) {
+    if (kLogGapEndField.has_value(context_.metadata.configuration)) {
       return "commits wait until a replica has resynced, because the primary has removed log that "
              "no witness had; rejoin a standby with --base-backup, or add one";
     }

@@ -4,6 +4,7 @@
 #include "postgres/naming.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/promotion/data_losses.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness::simulation {
 namespace {
@@ -156,8 +157,7 @@ void Deployment::handle_registry_change(const RegistryEntry& entry) {
                    active.mirrors.size(), record.pending ? record.pending->cause : "");
   if (active.term != previous.term) {
     report.add_count("total: terms");
-    oracle.record_activation(active.term,
-                             allows_data_loss && active.settings.contains(kDataLossSetting));
+    oracle.record_activation(active.term, allows_data_loss && kDataLossLsnField.has_value(active));
     if (on_override && postgres::get_data_loss_lsn(active) != postgres::get_data_loss_lsn(previous))
       on_override();
     if (active.primary.name != previous.primary.name) allows_data_loss = false;
