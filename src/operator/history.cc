@@ -24,6 +24,11 @@ std::string format_time(Duration unix_time) {
                      milliseconds.count());
 }
 
+std::string format_pause(std::optional<Duration> pause) {
+  if (!pause) return "?";
+  return *pause == Duration{} ? "-" : format_duration(*pause);
+}
+
 Result<EventLog> decode_events(const RegistryEntry& entry) {
   if (entry.key.starts_with(kHistoryKeyPrefix)) return decode_event_log(entry.value);
   ASSIGN_OR_RETURN(StreamRecord record, decode_record<StreamRecord>(entry.value));
@@ -90,8 +95,7 @@ std::string format_history_table(const std::vector<HistoryEntry>& history) {
   std::vector<std::vector<std::string>> rows = {
       {"TIME", "STREAM", "TERM", "CAUSE", "ACTOR", "OVERRIDE", "PAUSE", "CHANGE"}};
   for (const auto& [stream, event] : history) {
-    std::string pause = event.pause ? format_duration(*event.pause) : "?";
-    if (event.pause == Duration{}) pause = "-";
+    const std::string pause = format_pause(event.pause);
     rows.push_back({format_time(event.time), stream, std::to_string(event.term.value), event.cause,
                     event.actor.empty() ? "unknown" : event.actor,
                     event.override_flag.empty() ? "-" : event.override_flag, pause, event.change});
