@@ -68,6 +68,30 @@ TEST_F(OffloadClusterTest, BacklogSurvivesTheLossOfItsHost) {
   expect_catch_up_without_resync();
 }
 
+TEST_F(OffloadClusterTest, BacklogSurvivesWhenOnlyTheRegistryHasItsSlot) {
+  offload_backlog();
+  // A restarted primary has forgotten the slots, which a PostgreSQL primary never knows.
+  get_node("home").crash();
+  replace_disk("host-home-0");
+  start_database("s0", "home");
+  world_.run_for(2s);
+  ASSERT_TRUE(promote({.stream = "s0", .primary = "s0-home", .trust_disk = true}));
+  world_.run_for(5s);
+  expect_catch_up_without_resync();
+}
+
+TEST_F(OffloadClusterTest, BacklogMovesToAnotherZoneRatherThanToAHostWithoutTheStore) {
+  configure_host_ = [](WitnessOptions&, simulation::Process&) {};
+  start_host("host-home-1");
+  offload_backlog();
+  replace_disk("host-home-0");
+  ASSERT_TRUE(wait_until([&] { return get_active().witness.name != "host-home-0"; }));
+  world_.run_for(5s);
+  EXPECT_NE(get_active().witness.name, "host-home-1");
+  expect_catch_up_without_resync();
+  EXPECT_TRUE(wait_until([&] { return get_active().witness.name == "host-home-1"; }));
+}
+
 TEST_F(OffloadClusterTest, BacklogSurvivesAFailover) {
   offload_backlog();
   get_node("home").crash();

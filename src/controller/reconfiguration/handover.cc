@@ -80,7 +80,7 @@ std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& 
   const SealResponse* report = find_newest_report(log, &SealResponse::slots);
   std::optional<Slot> slot = report ? find_slot_of(report->slots, name) : std::nullopt;
   // A replica that is recorded as broken can have resynced since, and be the last usable one.
-  const std::optional<Slot> recorded = find_recorded_slot(log, name);
+  std::optional<Slot> recorded = find_recorded_slot(log, name);
   if (!recorded || recorded->state != SlotState::kActive) return slot;
   if (!report) return recorded;
   // The log below the recorded position may be deleted.
