@@ -36,3 +36,14 @@ attempts, the wait for an operator, and PostgreSQL's promotion after the answer.
 Controllers already poll every witness. `PauseMeter` takes the time between the last report that showed a term able to commit and the first that shows a later one, and subtracts
 the primary's silence from the former. It is one rule for all causes and actors, also for those of 0.3.0. Its error is up to two polls, 0.4 s, which is large for a switchover of 0.1 s.
 The unit tests compare it with the pause that simulated clients saw: in a failover, a switchover and a site's loss.
+
+## The cost in a failover
+
+`walwitness-simulator --fleet 400`, one run each, with events and with the two calls that record them removed. The times are simulated, and are those until all streams commit again.
+The simulator does not charge for the larger records' JSON, so this shows only the effect of the additional writes.
+
+| Fault | With events | Without |
+|---|---|---|
+| A log host with 40 streams | 2.0 s | 2.1 s |
+| 40 primaries | 1.7 s | 1.6 s |
+| The other 360 | 1.8 s | 1.8 s |
