@@ -150,6 +150,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Lagging replicas of {{ $labels.instance }} fall further behind, because commits come first"
+      - alert: WalwitnessObjectStoreUnavailable
+        expr: walwitness_object_store_available == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its object store, so backlogs stay on its devices"
+      - alert: WalwitnessObjectStoreErrors
+        expr: >-
+          sum without (error) (rate(walwitness_object_store_errors_total[5m]))
+          > rate(walwitness_object_store_requests_total[5m]) / 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 10% of the {{ $labels.operation }} requests of {{ $labels.instance }} to its object store fail"
       - alert: WalwitnessFileSystemFull
         expr: walwitness_host_missing_bytes > walwitness_host_usable_bytes / 4
         for: 1m

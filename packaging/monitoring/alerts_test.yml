@@ -65,6 +65,14 @@ tests:
         values: 100x60
       - series: walwitness_host_catch_up_starved{instance="h"}
         values: 0x29 1x30
+      - series: walwitness_object_store_available{instance="h"}
+        values: 1x29 0x30
+      - series: walwitness_object_store_requests_total{instance="h",operation="put"}
+        values: 0+100x60
+      - series: walwitness_object_store_errors_total{instance="h",operation="put",error="timeout"}
+        values: 0+8x60
+      - series: walwitness_object_store_errors_total{instance="h",operation="put",error="overloaded"}
+        values: 0x29 8+8x30
       - series: walwitness_host_missing_bytes{instance="h"}
         values: 20x29 30x30
       - series: walwitness_host_failed_devices{instance="h"}
@@ -113,6 +121,8 @@ tests:
           - {labels: '{alertname="WalwitnessStreamRoundTripHigh"}', value: 1}
           - {labels: '{alertname="WalwitnessHostNearlyFull"}', value: 1}
           - {labels: '{alertname="WalwitnessCatchUpStarved"}', value: 1}
+          - {labels: '{alertname="WalwitnessObjectStoreUnavailable"}', value: 1}
+          - {labels: '{alertname="WalwitnessObjectStoreErrors"}', value: 1}
           - {labels: '{alertname="WalwitnessFileSystemFull"}', value: 1}
           - {labels: '{alertname="WalwitnessDeviceFailed"}', value: 1}
           - {labels: '{alertname="WalwitnessJournalDamaged"}', value: 1}

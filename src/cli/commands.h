@@ -17,5 +17,6 @@ void add_reconfiguration_commands(CLI::App& program);
 void add_certificate_command(CLI::App& program);
 void add_access_command(CLI::App& program);
 void add_journal_command(CLI::App& program);
+void add_object_store_command(CLI::App& program);
 
 }  // namespace walwitness

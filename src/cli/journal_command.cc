@@ -2,6 +2,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/journal_export.h"
+#include "cli/object_store_options.h"
 #include "postgres/cluster_metadata.h"
 #include "protocol/position_format.h"
 
@@ -35,6 +36,14 @@ Status list_streams(OfflineJournal& journal) {
                format_size(stream.get_end_lsn() - stream.get_start_lsn()), configuration.revision);
   }
   for (const OfflineStream& stream : streams) {
+    const StreamMetadata& metadata = stream.get_metadata();
+    for (const OffloadedRun& run : metadata.offload.runs) {
+      fmt::print("stream {} has {} of term {} in [{}, {}) in the store with store_id={:016x}\n",
+                 metadata.configuration.stream, format_size(run.end_lsn - run.begin_lsn), run.term,
+                 format_position(metadata.configuration.database, run.begin_lsn),
+                 format_position(metadata.configuration.database, run.end_lsn),
+                 metadata.offload.store_id);
+    }
     const std::string uncertainty = stream.describe_uncertain_end();
     if (uncertainty.empty()) continue;
     fmt::print("stream {} may lack acknowledged commits: {}\n",
@@ -56,7 +65,7 @@ void list_orphans(OfflineJournal& journal) {
   }
 }
 
-Status list_logs(FileSystem&, OfflineJournal& journal) {
+Status list_logs(SystemLoop&, OfflineJournal& journal) {
   constexpr std::string_view kRow = "{:<20} {:>16} {:>16} {:>16} {:>16} {:>10} {:>14}\n";
   fmt::print(kRow, "LOG", "START_LSN", "COMMIT_LSN", "RECORD_END_LSN", "FLUSH_LSN", "RETAINED",
              "METADATA_BYTES");
@@ -70,7 +79,7 @@ Status list_logs(FileSystem&, OfflineJournal& journal) {
   return {};
 }
 
-Status verify_journal(FileSystem&, OfflineJournal& journal) {
+Status verify_journal(SystemLoop&, OfflineJournal& journal) {
   ASSIGN_OR_RETURN(OfflineJournal::Verification verification, journal.verify());
   const Result<std::vector<OfflineStream>> streams = list_offline_streams(journal);
   if (!streams) verification.problems.push_back(streams.error().message);
@@ -92,7 +101,7 @@ Status verify_journal(FileSystem&, OfflineJournal& journal) {
 
 CLI::App& add_offline_command(CLI::App& group, const std::string& name,
                               const std::string& description,
-                              const std::function<Status(FileSystem&, OfflineJournal&)>& run) {
+                              const std::function<Status(SystemLoop&, OfflineJournal&)>& run) {
   CLI::App& command = *group.add_subcommand(name, description);
   auto directory = std::make_shared<std::string>();
   command
@@ -103,23 +112,27 @@ CLI::App& add_offline_command(CLI::App& group, const std::string& name,
     ASSIGN_OR_RETURN(const auto loop, create_system_loop());
     ASSIGN_OR_RETURN(const auto journal, OfflineJournal::open(loop->get_file_system(), *directory));
     print_summary(journal->get_summary());
-    return run(loop->get_file_system(), *journal);
+    return run(*loop, *journal);
   });
   return command;
 }
 
 void add_export_command(CLI::App& group) {
   auto request = std::make_shared<ExportRequest>();
-  CLI::App& command =
-      add_offline_command(group, "export", "Copy one stream's log to files",
-                          [request](FileSystem& file_system, OfflineJournal& journal) {
-                            return export_stream(file_system, journal, *request);
-                          });
+  auto store_options = std::make_shared<ObjectStoreOptions>();
+  CLI::App& command = add_offline_command(
+      group, "export", "Copy one stream's log to files",
+      [request, store_options](SystemLoop& loop, OfflineJournal& journal) -> Status {
+        ASSIGN_OR_RETURN(const auto store, open_optional_store(*store_options));
+        request->store = store.get();
+        return export_stream(loop, journal, *request);
+      });
   command.add_option("--stream", request->stream, "Stream to export")->required();
   command.add_option("--output-directory", request->output_directory, "New or empty directory")
       ->required();
   command.add_option("--orphan", request->orphan_number,
                      "Export only this range of orphaned log, as 'journal list' numbers them");
+  add_object_store_options(command, *store_options, "Store with the stream's offloaded log");
   const auto store_start_lsn = [request](const std::string& text) {
     const Result<uint64_t> number = postgres::parse_unsigned("LSN", text);
     const Result<Lsn> lsn = number ? Lsn{*number} : postgres::parse_lsn(text);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "cli/offline_object_reader.h"
 #include "postgres/wal_export.h"
 #include "protocol/position_format.h"
 
@@ -120,8 +121,8 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
   return file_system.sync_directory(directory);
 }
 
-Status export_log(FileSystem& file_system, const OfflineStream& stream,
-                  const ExportRequest& request) {
+Status export_files(FileSystem& file_system, const OfflineStream& stream,
+                    const ExportRequest& request) {
   const auto format_lsn =
       std::bind_front(format_position, stream.get_metadata().configuration.database);
   Lsn start_lsn = request.start_lsn.value_or(stream.get_start_lsn());
@@ -165,17 +166,48 @@ Status export_log(FileSystem& file_system, const OfflineStream& stream,
                     uncertainty, format_lsn(stream.get_end_lsn()));
 }
 
+/// An object can begin inside a record, and the objects before the result may have been deleted.
+Lsn choose_offloaded_start(const OfflineStream& stream) {
+  const StreamMetadata& metadata = stream.get_metadata();
+  const std::optional<Lsn> fork_lsn = stream.get_fork_lsn();
+  if (!fork_lsn) return metadata.offload_floor_lsn;
+  if (metadata.configuration.database == DatabaseKind::kNative) return *fork_lsn;
+  return Lsn{fork_lsn->value - fork_lsn->value % kObjectGridBytes};
+}
+
+Status export_log(SystemLoop& loop, const OfflineStream& local_log, const ExportRequest& request) {
+  const Lsn min_lsn = request.start_lsn.value_or(choose_offloaded_start(local_log));
+  const StreamMetadata& metadata = local_log.get_metadata();
+  std::unique_ptr<OfflineObjectReader> reader;
+  OfflineStream whole_log = local_log;
+  whole_log.add_offloaded_log(
+      min_lsn, [&](const OffloadedRun& run, Lsn lsn) { return reader->read_log(run, lsn); });
+  if (request.store && !metadata.offload.runs.empty()) {
+    ASSIGN_OR_RETURN(reader, OfflineObjectReader::open(loop, *request.store, metadata));
+    return export_files(loop.get_file_system(), whole_log, request);
+  }
+  Status status = export_files(loop.get_file_system(), local_log, request);
+  const Lsn start_lsn = request.start_lsn.value_or(whole_log.get_start_lsn());
+  if (start_lsn < whole_log.get_start_lsn() || start_lsn >= local_log.get_start_lsn())
+    return status;
+  if (!status) fmt::print("{}\n", status.error().message);
+  return make_error(ErrorCode::kLogNotRetained,
+                    "the log in [{}, {}) is in an object store; repeat the export with "
+                    "--object-store, or skip that log with --start-lsn",
+                    format_position(metadata.configuration.database, start_lsn),
+                    format_position(metadata.configuration.database, local_log.get_start_lsn()));
+}
+
 }  // namespace
 
-Status export_stream(FileSystem& file_system, OfflineJournal& journal,
-                     const ExportRequest& request) {
+Status export_stream(SystemLoop& loop, OfflineJournal& journal, const ExportRequest& request) {
   ASSIGN_OR_RETURN(std::vector<OfflineStream> copies, list_offline_streams(journal));
   copies = filter_by_name(std::move(copies), request.stream);
   std::vector<OfflineStream> orphans =
       filter_by_name(list_offline_orphans(journal), request.stream);
   if (const std::optional<size_t> number = request.orphan_number) {
     if (*number > 0 && *number <= orphans.size()) {
-      return export_log(file_system, orphans[*number - 1], request);
+      return export_log(loop, orphans[*number - 1], request);
     }
     return make_error(ErrorCode::kNotFound,
                       "--orphan {} does not exist; stream '{}' has {} ranges of orphaned log",
@@ -190,11 +222,12 @@ Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                       "the journal has no log of stream '{}'; 'journal list' shows its streams",
                       request.stream);
   }
-  RETURN_IF_ERROR(create_empty_directory(file_system, request.output_directory));
-  Status status = export_log(file_system, copies.front(), request);
+  RETURN_IF_ERROR(create_empty_directory(loop.get_file_system(), request.output_directory));
+  Status status = export_log(loop, copies.front(), request);
   for (size_t index = 0; index < orphans.size() && !request.start_lsn; ++index) {
     const std::string directory = fmt::format("{}/orphan-{}", request.output_directory, index + 1);
-    const Status exported = export_log(file_system, orphans[index], {request.stream, directory});
+    const Status exported =
+        export_log(loop, orphans[index], {request.stream, directory, {}, {}, request.store});
     if (exported) continue;
     if (!status) fmt::print("{}\n", status.error().message);
     status = make_error(exported.error().code, "{}: {}", directory, exported.error().message);

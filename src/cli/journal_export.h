@@ -1,5 +1,6 @@
 #pragma once
 
+#include "object_store/object_store.h"
 #include "witness/storage/offline_stream.h"
 
 namespace walwitness {
@@ -12,15 +13,16 @@ struct ExportRequest {
   std::optional<Lsn> start_lsn;
   /// Selects one range of orphaned log. The stream's first has the number 1.
   std::optional<size_t> orphan_number;
+  /// Optional. Has the stream's offloaded log.
+  ObjectStore* store = nullptr;
 };
 
 /// Writes a stream's log and then manifest.json, durably. If part of the log is unreadable, keeps
-/// the log before it, writes no manifest and fails. If the log may be short or outdated, writes
-/// everything and fails.
+/// the log before it, writes no manifest and fails. If the log may be short or outdated, or
+/// its start is in an object store that is not given, writes everything else and fails.
 ///
 /// If nothing but orphaned log and the log before it remains of the stream, its newest range is the
 /// stream's log. Without start_lsn and orphan_number, every other range goes to a subdirectory.
-Status export_stream(FileSystem& file_system, OfflineJournal& journal,
-                     const ExportRequest& request);
+Status export_stream(SystemLoop& loop, OfflineJournal& journal, const ExportRequest& request);
 
 }  // namespace walwitness

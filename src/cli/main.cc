@@ -17,5 +17,6 @@ int main(int argument_count, char** arguments) {
                        add_certificate_command(program);
                        add_access_command(program);
                        add_journal_command(program);
+                       add_object_store_command(program);
                      });
 }

@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/monitoring.h"
+#include "cli/object_store_options.h"
 #include "cli/serve_postgres.h"
 #include "metrics/sources.h"
 #include "registry/feature_level.h"
@@ -29,6 +30,7 @@ struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
   postgres::AdapterOptions postgres;
+  ObjectStoreOptions object_store;
   std::string metrics_address;
   std::optional<size_t> lane_count;
   std::optional<size_t> forwarder_count;
@@ -97,16 +99,21 @@ Status run_witness(ServeOptions options) {
   ASSIGN_OR_RETURN(const std::unique_ptr<Runtime> runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(options.witness.adapters.emplace_back(),
                    create_postgres_adapter(options.postgres, options.server, *runtime));
+  ASSIGN_OR_RETURN(const auto store, open_optional_store(options.object_store));
+  if (store && !runtime->find_registry()) {
+    return make_error(ErrorCode::kInvalidArgument, "--object-store needs --etcd");
+  }
+  options.witness.object_store = store.get();
   ASSIGN_OR_RETURN(const WitnessLoops loops, add_loops(*runtime, options));
   ASSIGN_OR_RETURN(
       const std::unique_ptr<Witness> witness,
       create_witness(loops, runtime->find_registry(), options.witness, [&](const Status& status) {
         if (!status) runtime->stop(status);
       }));
-  ASSIGN_OR_RETURN(
-      const auto monitoring,
-      start_monitoring(*runtime, options.server, options.metrics_address,
-                       create_witness_source(*witness, options.witness.data_directories)));
+  ASSIGN_OR_RETURN(const auto monitoring,
+                   start_monitoring(*runtime, options.server, options.metrics_address,
+                                    create_witness_source(
+                                        *witness, options.witness.data_directories, store.get())));
   if (Registry* registry = runtime->find_registry()) {
     check_leader_release(*registry, [&](const Status& status) { runtime->stop(status); });
   }
@@ -180,6 +187,7 @@ void add_serve_command(CLI::App& program) {
       ->check(CLI::Range(1, 1000000))
       ->capture_default_str();
   add_journal_options(command, witness.journal);
+  add_object_store_options(command, options->object_store, "Store for the log that replicas lag");
   add_postgres_adapter_options(command, options->postgres);
   add_size_option(command, "--max-window", witness.stream.max_window_bytes,
                   "Log per stream that a primary may send ahead of the disk");

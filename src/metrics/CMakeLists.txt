@@ -1,2 +1,2 @@
-add_component(metrics DEPENDS walwitness_controller walwitness_witness
+add_component(metrics DEPENDS walwitness_controller walwitness_object_store walwitness_witness
               TEST_DEPENDS walwitness_environment)

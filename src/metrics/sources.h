@@ -7,8 +7,14 @@
 /// The metrics and the readiness of each server. See docs/monitoring.md.
 namespace walwitness {
 
+class ThreadedStore;
+
 /// Ready once the journals are recovered, while one device works. Use it on the control loop.
-MonitoringSource create_witness_source(Witness& witness, std::vector<std::string> data_directories);
+/// `store` is the witness's object store, if it has one.
+MonitoringSource create_witness_source(Witness& witness, std::vector<std::string> data_directories,
+                                       const ThreadedStore* store = nullptr);
+void add_object_store_metrics(MetricWriter& writer, const ThreadedStore& store,
+                              const HostStatus& host);
 /// Ready while the registry answers, whether it is the leader or a standby.
 MonitoringSource create_controller_source(const Controller& controller, Registry& registry);
 

@@ -91,6 +91,10 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                      index == static_cast<size_t>(stream.role),
                      {labels[0], {"role", kRoleNames.at(index)}});
   }
+  writer.add_gauge("stream_offloaded_bytes", "Log in the object store, before compression.",
+                   stream.offloaded_bytes, labels);
+  writer.add_gauge("stream_offload_error", "1 while the stream cannot write or read its objects.",
+                   !stream.offload_error.empty(), labels);
   writer.add_gauge("stream_term", "Term of the newest configuration.", stream.term.value, labels);
   writer.add_gauge("stream_mirror", "1 if another host feeds the stream's replicas.",
                    stream.is_mirror, labels);
@@ -167,14 +171,18 @@ std::string replace_invalid_utf8(const std::string& text) {
 
 }  // namespace
 
-MonitoringSource create_witness_source(Witness& witness,
-                                       std::vector<std::string> data_directories) {
+MonitoringSource create_witness_source(Witness& witness, std::vector<std::string> data_directories,
+                                       const ThreadedStore* store) {
   for (std::string& directory : data_directories) directory = replace_invalid_utf8(directory);
-  const auto collect_metrics = [&witness, data_directories](const Callback<MetricWriter>& on_done) {
-    witness.collect_metrics([data_directories, on_done](const Result<WitnessMetrics>& metrics) {
-      if (!metrics) return on_done(make_error(metrics.error()));
-      on_done(convert_metrics(*metrics, data_directories));
-    });
+  const auto collect_metrics = [&witness, data_directories,
+                                store](const Callback<MetricWriter>& on_done) {
+    witness.collect_metrics(
+        [data_directories, store, on_done](const Result<WitnessMetrics>& metrics) {
+          if (!metrics) return on_done(make_error(metrics.error()));
+          MetricWriter writer = convert_metrics(*metrics, data_directories);
+          if (store) add_object_store_metrics(writer, *store, metrics->status);
+          on_done(std::move(writer));
+        });
   };
   const auto check_readiness = [&witness](const Callback<void>& on_done) {
     witness.collect_metrics([on_done](const Result<WitnessMetrics>& metrics) {

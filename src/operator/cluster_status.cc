@@ -234,6 +234,7 @@ bool has_problem(const StreamSummary& stream) {
   return stream.state != "serving" || !stream.status.unprotected_reason.empty() ||
          !stream.status.throttle_reason.empty() || !stream.witness_problem.empty() ||
          !stream.latency_problem.empty() || !stream.status.archive.describe_problem().empty() ||
+         !stream.status.offload_error.empty() ||
          std::ranges::any_of(stream.replicas, [](const ReplicaSummary& replica) {
            return !replica.unpromotable_reason.empty() || replica.status.is_falling_behind;
          });
@@ -257,7 +258,8 @@ Result<ClusterStatus> filter_status(ClusterStatus status, const std::vector<std:
     });
   }
   std::erase_if(status.hosts, [&](const HostSummary& host) {
-    const bool is_listed_problem = names.empty() && host.state != "up";
+    const bool is_listed_problem =
+        names.empty() && (host.state != "up" || !host.object_store_error.empty());
     return !is_listed_problem && host.orphans.empty() &&
            std::ranges::none_of(status.streams, [&](const auto& stream) {
              return find_member(list_log_hosts(stream.record.active), host.node.name) != nullptr;
@@ -281,6 +283,8 @@ HostSummary summarize_host(const HostState& state, const Result<HostStatus>& sta
   summary.usable_bytes = status->usable_bytes;
   summary.live_bytes = status->live_bytes;
   summary.disk_bytes = status->disk_bytes;
+  summary.object_store_id = status->object_store_id;
+  summary.object_store_error = status->object_store_error;
   summary.orphans = status->orphans;
   return summary;
 }

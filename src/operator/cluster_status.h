@@ -74,6 +74,9 @@ struct HostSummary {
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t disk_bytes = 0;
+  /// See HostStatus.
+  uint64_t object_store_id = 0;
+  std::string object_store_error;
   /// Also of deleted streams.
   std::vector<OrphanStatus> orphans;
 };

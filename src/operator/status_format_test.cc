@@ -89,6 +89,25 @@ TEST(StatusFormatTest, ReplicaThatFallsBehindIsAProblem) {
               HasSubstr("does not catch up: east lags by 1GiB"));
 }
 
+TEST(StatusFormatTest, ShowsOffloadedLogAndErrorsOfTheObjectStore) {
+  StreamSummary stream{.state = "serving", .status = {.offloaded_bytes = kGiB}};
+  EXPECT_FALSE(has_problem(stream));
+  stream.status.offload_error = "slow";
+  EXPECT_TRUE(has_problem(stream));
+  const HostSummary host{
+      .node = {.name = "h"}, .state = "up", .object_store_id = 0xab, .object_store_error = "down"};
+  const ClusterStatus status =
+      filter_status({.streams = {stream}, .hosts = {host}}, {}, true).value();
+
+  EXPECT_EQ(get_stream_json(status)["offloaded_bytes"], kGiB);
+  EXPECT_EQ(Json::parse(format_status_json(status))["hosts"][0]["object_store_id"],
+            "00000000000000ab");
+  EXPECT_THAT(format_status_table(status),
+              testing::AllOf(HasSubstr("has log in the object store: 1GiB"),
+                             HasSubstr("cannot use the object store: slow"),
+                             HasSubstr("log host h cannot use its object store: down")));
+}
+
 TEST(StatusFormatTest, TablePassesNoControlCharacters) {
   const std::string table = format_status_table(summarize(make_host_status()));
   EXPECT_THAT(table, HasSubstr("stream ledger is throttled: east lags"));

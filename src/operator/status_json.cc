@@ -110,6 +110,8 @@ Json convert_stream(const StreamSummary& stream) {
           {"agent_progress", stream.agent_progress},
           {"pending_restarts", stream.pending_restarts},
           {"archive_problem", status.archive.describe_problem()},
+          {"offloaded_bytes", status.offloaded_bytes},
+          {"offload_error", status.offload_error},
           {"orphaned_bytes", sum_orphaned_bytes(stream.orphans)},
           {"orphans", convert_orphans(stream.orphans)},
           {"previous_log_hosts", previous_hosts},
@@ -130,6 +132,9 @@ Json convert_host(const HostSummary& host) {
           {"usable_bytes", host.usable_bytes},
           {"live_bytes", host.live_bytes},
           {"disk_bytes", host.disk_bytes},
+          {"object_store_id",
+           host.object_store_id == 0 ? Json() : Json(fmt::format("{:016x}", host.object_store_id))},
+          {"object_store_error", host.object_store_error},
           {"orphans", convert_orphans(host.orphans)}};
 }
 

@@ -120,6 +120,10 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     for (const auto& [node, reason] : stream.pending_restarts)
       add_note("needs a restart of " + node, reason);
     add_note("has an archive problem", stream.status.archive.describe_problem());
+    if (const uint64_t byte_count = stream.status.offloaded_bytes; byte_count > 0) {
+      add_note("has log in the object store", format_size(byte_count));
+    }
+    add_note("cannot use the object store", stream.status.offload_error);
     for (const ReplicaSummary& replica : stream.replicas) {
       if (replica.status.is_falling_behind) {
         add_note("has a replica that does not catch up",
@@ -141,6 +145,10 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       notes.push_back(fmt::format(
           "log host {} is too busy for its lagging replicas to catch up; move streams off it",
           host.node.name));
+    }
+    if (!host.object_store_error.empty()) {
+      notes.push_back(fmt::format("log host {} cannot use its object store: {}", host.node.name,
+                                  host.object_store_error));
     }
     if (host.failure.empty()) continue;
     notes.push_back(fmt::format("log host {} is {}: {}", host.node.name, host.state, host.failure));

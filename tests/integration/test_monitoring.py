@@ -39,8 +39,8 @@ def test_alerts_fire_only_after_failures():
     assert [alert for alert in alerts if alert not in tests or alert not in runbook] == []
 
 
-def test_pages_are_valid_and_need_a_monitoring_identity(start_lab):
-    lab = start_lab("--tls")
+def test_pages_are_valid_and_need_a_monitoring_identity(start_lab, tmp_path):
+    lab = start_lab("--tls", f"--object-store={tmp_path.as_uri()}")
     lab.tls_files = lab.issue_certificate("monitor:prometheus")
     names = set()
     for node in (LOG_HOST, CONTROLLERS[0]):

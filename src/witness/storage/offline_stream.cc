@@ -43,6 +43,15 @@ void OfflineStream::extend_start() {
   }
 }
 
+void OfflineStream::add_offloaded_log(Lsn min_lsn, ObjectRead read_object) {
+  read_object_ = std::move(read_object);
+  const std::vector<OffloadedRun>& runs = metadata_.offload.runs;
+  for (auto run = runs.rbegin(); run != runs.rend() && run->end_lsn >= start_lsn_; ++run) {
+    start_lsn_ = std::min(start_lsn_, std::max(run->begin_lsn, min_lsn));
+    extend_start();
+  }
+}
+
 bool OfflineStream::is_short() const {
   return find_own_member() && !metadata_.is_log_complete;
 }
@@ -74,7 +83,12 @@ Result<Bytes> OfflineStream::read(Lsn begin_lsn, size_t max_bytes) const {
     if (begin_lsn < run.positions.start_lsn || begin_lsn >= run.positions.flush_lsn) continue;
     const Lsn end_lsn = std::min(end_lsn_, run.positions.flush_lsn);
     data = journal_->read(run.id, begin_lsn, std::min(max_bytes, end_lsn - begin_lsn));
-    if (data) break;
+    if (data) return data;
+  }
+  for (const OffloadedRun& run : metadata_.offload.runs) {
+    if (!read_object_ || begin_lsn < run.begin_lsn || begin_lsn >= run.end_lsn) continue;
+    ASSIGN_OR_RETURN(const Bytes log, read_object_(run, begin_lsn));
+    return log.slice(0, std::min(max_bytes, std::min(end_lsn_, run.end_lsn) - begin_lsn));
   }
   return data;
 }

@@ -39,8 +39,13 @@ class OfflineStream {
     return metadata_.pending ? metadata_.pending->archive : metadata_.archive;
   }
 
+  /// Returns at least one verified byte from `lsn`, which lies in `run`.
+  using ObjectRead = std::function<Result<Bytes>(const OffloadedRun& run, Lsn lsn)>;
+  /// Adds the offloaded log from `min_lsn` on, which can lower get_start_lsn.
+  void add_offloaded_log(Lsn min_lsn, ObjectRead read_object);
+
   /// Reads between 1 and `max_bytes` verified bytes below get_end_lsn, from any run that has them.
-  /// Fails with kLogNotRetained or kCorruption.
+  /// Fails with kLogNotRetained, kCorruption or an error of the object store.
   Result<Bytes> read(Lsn begin_lsn, size_t max_bytes) const;
 
  private:
@@ -55,6 +60,7 @@ class OfflineStream {
   OfflineJournal* journal_;
   StreamMetadata metadata_;
   std::vector<OfflineJournal::Log> runs_;
+  ObjectRead read_object_;
   Lsn start_lsn_;
   Lsn commit_lsn_;
   Lsn end_lsn_;

@@ -64,6 +64,8 @@ def add_up_arguments(parser: ArgumentParser) -> None:
         metavar="SIZE",
         help="journal capacity of each log host (default 1GiB)",
     )
+    add("--object-store", metavar="URL", help="an unused s3://BUCKET/PREFIX or file:///PATH")
+    add("--object-store-endpoint", metavar="URL", help="for an S3 server other than AWS's")
     add("--no-auto-failover", action="store_true", help="leave failover to the operator")
     add("--agents", action="store_true", help="keep each PostgreSQL node running with an agent")
     add("--tls", action="store_true", help="use mutual TLS on every link, also PostgreSQL's")

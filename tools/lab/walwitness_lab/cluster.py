@@ -28,7 +28,7 @@ from .model import (
 from .partitions import can_cut_direct_links
 from .ports import reserve_ports
 from .processes import Command, defer_interrupts, get_process_state, kill_nodes, spawn_process
-from .product import create_certificates, grant_access, run_operator_command
+from .product import check_object_store, create_certificates, grant_access, run_operator_command
 from .tls import OPERATOR_IDENTITY, get_identity
 from .waiting import POLL_INTERVAL_SECONDS, require_alive, wait_until_ready
 
@@ -60,6 +60,7 @@ def create_lab(directory: Path, options: Options) -> Lab:
     lab = Lab(directory, secrets.token_hex(6), options)
     nodes.get_database(lab).adjust_options()
     define_topology(lab)
+    check_object_store(lab)
     remove_previous_lab(directory)
     try:
         start_network(lab)
@@ -67,6 +68,7 @@ def create_lab(directory: Path, options: Options) -> Lab:
         nodes.get_database(lab).prepare_lab()
         start_servers(lab)
         create_streams(lab)
+        wait_for_object_store(lab)
         wait_for_witnesses(lab)
         wait_for_protection(lab)
         nodes.start_agents(lab, lab.nodes)
@@ -161,6 +163,17 @@ def wait_for_registrations(lab: Lab) -> None:
             raise LabError(f"{count} of {expected_count} nodes have registered")
 
     wait_until_ready(lab, member, check_registrations)
+
+
+def wait_for_object_store(lab: Lab) -> None:
+    def check_hosts() -> None:
+        for host in json.loads(run_operator_command(lab, "status", "--json"))["hosts"]:
+            if host["object_store_id"] is None:
+                raise LabError(f"{host['name']} has no store: {host['object_store_error']}")
+
+    # The marker needs the cluster_id, which comes with the first stream.
+    if lab.options.object_store and lab.options.streams > 0:
+        wait_until_ready(lab, lab.select_nodes("witness")[0], check_hosts)
 
 
 def create_streams(lab: Lab) -> None:

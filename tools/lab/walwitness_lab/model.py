@@ -50,6 +50,8 @@ class Options:
     agents: bool = False
     agent_flags: list[str] = field(default_factory=list)
     witnesses: int = 1
+    object_store: str | None = None
+    object_store_endpoint: str | None = None
 
 
 @dataclass

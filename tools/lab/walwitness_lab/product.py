@@ -34,6 +34,20 @@ def get_server_environment(lab: Lab, node: Node) -> dict[str, str]:
     return get_libpq_environment(get_tls_files(lab, get_identity(node)))
 
 
+def get_object_store_flags(lab: Lab) -> dict[str, str]:
+    options = lab.options
+    flags = {"object-store": options.object_store}
+    flags["object-store-endpoint"] = options.object_store_endpoint
+    return {name: value for name, value in flags.items() if value is not None}
+
+
+def check_object_store(lab: Lab) -> None:
+    """A log host starts also if its store fails, so the lab would look healthy."""
+    if flags := get_object_store_flags(lab):
+        arguments = [f"--{name}={value}" for name, value in flags.items()]
+        run_walwitness(["object-store", "check"], ["--require-unused", *arguments])
+
+
 def build_witness_command(lab: Lab, node: Node) -> Command:
     defaults = {
         "listen": node.peer_address,
@@ -44,6 +58,7 @@ def build_witness_command(lab: Lab, node: Node) -> Command:
         "spare-size": min(lab.options.capacity // 4, 32 * MIB),
         "max-streams": max(lab.options.streams, 40),
     }
+    defaults.update(get_object_store_flags(lab))
     if lab.options.database == "postgres":
         defaults["postgres-listen"] = node.client_address
         if lab.options.tls:
