@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/arithmetic.h"
-#include "base/checksum.h"
 #include "base/streaming_copy.h"
+#include "journal/part_joiner.h"
 
 namespace walwitness::journal {
 namespace {
@@ -155,23 +155,27 @@ void Batch::reserve_slab_space(uint64_t size) {
   slab_offset_ = 0;
 }
 
-Bytes Batch::seal(BatchHeader& header, std::vector<Entry>& entries, std::string& metadata) {
-  reserve_slab_space(get_size());
-  const uint64_t slab_offset = std::exchange(slab_offset_, slab_offset_ + get_size());
-  char* target = slabs_.front().data() + slab_offset + sizeof(BatchHeader);
-  auto payload = payloads_.begin();
-  entries.reserve(entries_.size());
+SealedBatch Batch::seal() {
+  reserve_slab_space(get_max_size());
+  SealedBatch sealed{.header_target = slabs_.front().data() + slab_offset_};
+  DurableBatch& batch = sealed.batch;
+  char* target = sealed.header_target + sizeof(BatchHeader);
+  PartJoiner joiner(payloads_);
+  batch.entries.reserve(entries_.size());
   for (const StagedEntry& staged : entries_) {
-    Entry& entry = entries.emplace_back(staged.entry);
-    for (size_t remaining_bytes = entry.payload_bytes; remaining_bytes > 0; ++payload) {
-      entry.payload_checksum = compute_checksum(payload->view(), entry.payload_checksum);
-      target = copy_streaming(payload->view(), target);
-      if (entry.type == EntryType::kMetadataPart) metadata += payload->view();
-      remaining_bytes -= payload->size();
+    Entry& entry = batch.entries.emplace_back(staged.entry);
+    const std::string_view payload = joiner.take_bytes(entry.payload_bytes);
+    if (entry.has_log_bytes()) {
+      batch.log_bytes += payload.size();
+    } else {
+      batch.metadata += payload;
     }
+    target = copy_streaming(encoder_.encode_payload(entry, payload), target);
   }
   payloads_.clear();
-  return finish_batch(slabs_.front(), header, entries, slab_offset);
+  sealed.blocks = finish_batch(slabs_.front(), batch.header, batch.entries, slab_offset_);
+  slab_offset_ += sealed.blocks.size();
+  return sealed;
 }
 
 }  // namespace walwitness::journal

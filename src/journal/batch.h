@@ -1,6 +1,8 @@
 #pragma once
 
+#include "journal/payload_encoder.h"
 #include "journal/shared_log.h"
+#include "journal/write_queue.h"
 
 namespace walwitness::journal {
 
@@ -13,7 +15,7 @@ struct StagedEntry {
 };
 
 /// A lane's next batch. Staging only reserves space, so that it is quick enough for the
-/// lock of Sequencer; `seal` copies the payloads.
+/// lock of Sequencer; `seal` compresses and copies the payloads.
 class Batch {
  public:
   Batch(uint64_t max_batch_bytes, bool uses_huge_pages)
@@ -25,12 +27,11 @@ class Batch {
   /// `share_bytes` in it. Without `may_append`, stops at the first log byte. Control mutations
   /// ignore the share.
   void stage_mutations(const SharedLogPointer& log, uint64_t share_bytes, bool may_append);
-  /// Returns the blocks to write. Completes `header`, and lists the entries and their metadata.
-  Bytes seal(BatchHeader& header, std::vector<Entry>& entries, std::string& metadata);
+  SealedBatch seal();
 
   uint64_t get_free_bytes() const { return capacity_bytes_ - used_bytes_; }
-  /// Returns the size of the result of `seal`.
-  uint64_t get_size() const { return align_up(payload_end_ + entries_.size() * sizeof(Entry)); }
+  /// Returns the size of the blocks before compression.
+  uint64_t get_max_size() const { return align_up(payload_end_ + entries_.size() * sizeof(Entry)); }
   uint64_t get_index_entry_count() const;
   /// Returns the payload bytes and entry overhead of `log`.
   uint64_t get_log_bytes(const SharedLog& log) const;
@@ -61,6 +62,7 @@ class Batch {
   std::deque<StagedEntry> entries_;
   /// The parts of the entries' payloads, in order.
   std::vector<Bytes> payloads_;
+  PayloadEncoder encoder_;
 };
 
 }  // namespace walwitness::journal

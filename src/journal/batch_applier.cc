@@ -53,7 +53,7 @@ void BatchApplier::apply_batch(const DurableBatch& batch) {
       segment.index->add_entry(entry, payload_offset);
       budget_.record_append(entry.log_id, entry.payload_bytes);
     }
-    payload_offset += entry.payload_bytes;
+    payload_offset += entry.get_stored_bytes();
   }
   segment.data_bytes = static_cast<uint32_t>(batch.header.offset + batch.header.get_batch_bytes());
   segment.written_bytes = std::max(segment.written_bytes, segment.data_bytes);

@@ -44,7 +44,7 @@ void BlockCache::read_payloads(const Request& request, std::span<const IndexEntr
   pending->on_done = std::move(on_done);
   RangePointer range;
   for (; !entries.empty(); entries = entries.subspan(1)) {
-    const uint64_t end_offset = uint64_t{entries.front().offset} + entries.front().size;
+    const uint64_t end_offset = entries.front().get_end_offset();
     for (uint64_t offset = entries.front().offset; offset < end_offset;) {
       if (!range || offset >= range->get_end_offset()) {
         range = request.bypasses_cache ? nullptr : find_range(generation, offset);
@@ -96,7 +96,7 @@ BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t
   uint64_t needed_bytes = 0;
   for (const IndexEntry& entry : entries) {
     if (entry.offset >= limit || entry.offset > needed_end + kMaxGapBytes) break;
-    needed_end = std::min<uint64_t>(uint64_t{entry.offset} + entry.size, limit);
+    needed_end = std::min(entry.get_end_offset(), limit);
     needed_bytes += needed_end - std::max<uint64_t>(entry.offset, offset);
   }
   const uint64_t size = (is_dense ? limit : align_up(needed_end)) - begin;

@@ -66,7 +66,7 @@ void Catalog::apply_entry(const Entry& entry, SegmentId segment_id, uint32_t pay
   }
   if (entry.has_log_bytes()) {
     append_extent(log, {entry.lsn, entry.payload_bytes, segment_id, payload_offset,
-                        payload_offset + entry.payload_bytes});
+                        payload_offset + entry.get_stored_bytes()});
   }
   if ((entry.flags & Entry::kCommitsMetadata) != 0) {
     log.metadata.value = std::exchange(log.metadata.partial_value, {});
@@ -80,8 +80,9 @@ void Catalog::apply_entry(const Entry& entry, SegmentId segment_id, uint32_t pay
 
 void Catalog::append_extent(LogState& log, Extent extent) {
   Extent* last = log.extents.empty() ? nullptr : &log.extents.back();
+  // A segment can hold more compressed log than Extent::size can count.
   if (log.is_last_extent_open && last != nullptr && last->segment_id == extent.segment_id &&
-      last->get_end_lsn() == extent.begin_lsn) {
+      last->get_end_lsn() == extent.begin_lsn && last->size < kMaxSegmentBytes) {
     get_segment(extent.segment_id).live_bytes += extent.size;
     last->size += extent.size;
     last->end_offset = extent.end_offset;

@@ -10,11 +10,15 @@
 namespace walwitness::journal {
 
 struct Segment : SegmentRecord {
+  /// Before compression, like all accounting of space, so that any log fits in the usable bytes.
   uint64_t live_bytes = 0;
   uint32_t extent_count = 0;
   /// A pinned segment is not recycled.
   uint32_t pin_count = 0;
   TimePoint close_time;
+  /// Set by the compactor: live_bytes has stayed above half of stable_bytes since stable_time.
+  uint64_t stable_bytes = 0;
+  TimePoint stable_time;
   TimePoint scrub_time;
   /// A block was unreadable in this generation. Its log may be intact, so it is not compacted.
   bool has_read_error = false;

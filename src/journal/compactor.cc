@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/checksum.h"
-
 namespace walwitness::journal {
 namespace {
 
@@ -59,7 +57,7 @@ bool Compactor::is_needed_for_appends() const {
          !evictor_.can_evict();
 }
 
-SegmentId Compactor::choose_victim() const {
+SegmentId Compactor::choose_victim() {
   const Limits& limits = context_.limits;
   double max_share = 0;
   if (pool_.is_exhausted()) {
@@ -80,7 +78,13 @@ SegmentId Compactor::choose_victim() const {
     const double share =
         static_cast<double>(segment.live_bytes + segment.extent_count * kEntryOverheadBytes) /
         static_cast<double>(limits.get_segment_payload_bytes());
-    const bool is_settled = segment.close_time <= settled_time;
+    // A segment whose log is still being released will soon be free without a copy.
+    if (segment.live_bytes <= segment.stable_bytes / 2) {
+      Segment& shrunk = context_.catalog.get_segment(segment.id);
+      shrunk.stable_bytes = segment.live_bytes;
+      shrunk.stable_time = now;
+    }
+    const bool is_settled = segment.stable_time <= settled_time;
     const std::pair rank(now - segment.close_time < kTransientLifetime, share);
     if (rank < victim_rank && share <= std::max(max_share, is_settled ? kMaxShareWithSpace : 0)) {
       victim_id = segment.id;
@@ -170,16 +174,15 @@ void Compactor::add_entry() {
   const auto size = static_cast<uint32_t>(payload.size());
   const uint64_t position = sizeof(BatchHeader) + batch_.payload_bytes;
   if (batch_.entries.empty()) batch_.buffer = Buffer(kStepBytes);
-  payload.copy(batch_.buffer.data() + position, size);
-  batch_.entries.push_back({.log_id = log_id,
-                            .lsn = source.begin_lsn,
-                            .payload_bytes = size,
-                            .payload_checksum = compute_checksum(payload)});
-  batch_.payload_bytes += size;
+  Entry entry{.log_id = log_id, .lsn = source.begin_lsn, .payload_bytes = size};
+  std::ranges::copy(encoder_.encode_payload(entry, payload), batch_.buffer.data() + position);
+  batch_.entries.push_back(entry);
+  batch_.payload_bytes += entry.get_stored_bytes();
   job_->data.remove_prefix(size);
   const auto offset =
       static_cast<uint32_t>(context_.catalog.get_segment(output_id_).data_bytes + position);
-  record_relocation({source.begin_lsn, size, output_id_, offset, offset + size});
+  record_relocation(
+      {source.begin_lsn, size, output_id_, offset, offset + entry.get_stored_bytes()});
 }
 
 void Compactor::record_relocation(const Extent& target) {
@@ -205,7 +208,7 @@ void Compactor::write_batch() {
     uint32_t offset = segment.data_bytes + sizeof(BatchHeader);
     for (const Entry& entry : batch_.entries) {
       segment.index->add_entry(entry, offset);
-      offset += entry.payload_bytes;
+      offset += entry.get_stored_bytes();
     }
     segment.data_bytes += size;
     context_.add_to_statistic(&JournalStatistics::compacted_bytes, batch_.payload_bytes);

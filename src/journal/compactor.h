@@ -1,6 +1,7 @@
 #pragma once
 
 #include "journal/evictor.h"
+#include "journal/payload_encoder.h"
 #include "journal/range_reader.h"
 #include "journal/segment_pool.h"
 
@@ -44,7 +45,7 @@ class Compactor {
 
   /// Returns true if only compaction can keep appends from waiting soon.
   bool is_needed_for_appends() const;
-  SegmentId choose_victim() const;
+  SegmentId choose_victim();
   void continue_job();
   /// Removes the leading source bytes that are no longer in the victim.
   void skip_dead_sources();
@@ -69,6 +70,7 @@ class Compactor {
   std::optional<Job> job_;
   SegmentId output_id_ = kNoSegment;
   OutputBatch batch_;
+  PayloadEncoder encoder_;
   /// Started after a search that found no victim.
   std::unique_ptr<Timer> search_timer_;
   bool is_search_due_ = false;

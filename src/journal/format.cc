@@ -20,7 +20,8 @@ bool is_valid(const Entry& entry) {
   const bool may_have_payload =
       entry.type == EntryType::kAppend || entry.type == EntryType::kMetadataPart;
   return entry.type <= EntryType::kRemove && entry.payload_bytes <= kMaxLsn - entry.lsn &&
-         entry.payload_bytes <= (may_have_payload ? kMaxPayloadBytes : 0);
+         entry.payload_bytes <= (may_have_payload ? kMaxPayloadBytes : 0) &&
+         entry.get_compressed_bytes() <= (entry.has_log_bytes() ? entry.payload_bytes : 0);
 }
 
 }  // namespace
@@ -33,19 +34,23 @@ Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const En
                    uint64_t buffer_offset) {
   const std::string_view table = view_array_as_bytes(entries);
   header.payload_bytes = 0;
-  for (const Entry& entry : entries) header.payload_bytes += entry.payload_bytes;
+  for (const Entry& entry : entries) header.payload_bytes += entry.get_stored_bytes();
   header.entry_count = static_cast<uint32_t>(entries.size());
   header.entries_checksum = compute_checksum(table);
-  header.checksum = compute_header_checksum(view_as_bytes(header));
 
   const uint64_t batch_bytes = header.get_batch_bytes();
   Bytes blocks = buffer.share(buffer_offset, batch_bytes);
   char* const target = buffer.data() + buffer_offset;
-  std::memcpy(target, &header, sizeof header);
+  store_batch_header(header, target);
   const uint64_t padding_offset = header.get_entries_offset() + table.size();
   table.copy(target + header.get_entries_offset(), table.size());
   std::memset(target + padding_offset, 0, batch_bytes - padding_offset);
   return blocks;
+}
+
+void store_batch_header(BatchHeader& header, char* target) {
+  header.checksum = compute_header_checksum(view_as_bytes(header));
+  std::memcpy(target, &header, sizeof header);
 }
 
 std::optional<BatchHeader> parse_batch_header(std::string_view block,
@@ -53,7 +58,7 @@ std::optional<BatchHeader> parse_batch_header(std::string_view block,
   if (block.size() < sizeof(BatchHeader)) return std::nullopt;
   const auto header = load_unaligned<BatchHeader>(block.data());
   if (header.magic != BatchHeader::kMagic || header.version < kMinFormatVersion ||
-      header.version > kFormatVersion ||
+      header.version > kMaxBatchVersion ||
       header.generation != generation.value_or(header.generation) || header.offset != offset ||
       header.checksum != compute_header_checksum(view_as_bytes(header)) ||
       header.get_batch_bytes() > kMaxBatchBytes) {
@@ -71,7 +76,7 @@ std::optional<std::vector<Entry>> parse_entries(const BatchHeader& header, std::
   uint64_t payload_bytes = 0;
   for (const Entry& entry : entries) {
     if (!is_valid(entry)) return std::nullopt;
-    payload_bytes += entry.payload_bytes;
+    payload_bytes += entry.get_stored_bytes();
   }
   if (payload_bytes != header.payload_bytes) return std::nullopt;
   return entries;

@@ -10,9 +10,10 @@
 /// The layout of segment files. See docs/disk-format.md.
 namespace walwitness::journal {
 
-inline constexpr uint32_t kFormatVersion = 2;
-/// In version 1 the batches became durable in sequence.
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint32_t kMinFormatVersion = 1;
+/// Batches of version 1 become durable in sequence. Version 2 is read, but no longer written.
+inline constexpr uint32_t kMaxBatchVersion = 2;
 inline constexpr uint64_t kBlockBytes = Buffer::kAlignment;
 /// The granularity of payload checksums.
 inline constexpr uint64_t kMaxPayloadBytes = 64 * kKiB;
@@ -57,20 +58,29 @@ enum class EntryType : uint16_t { kAppend, kTruncate, kReset, kMetadataPart, kRe
 struct Entry {
   /// The metadata parts written so far replace the log's metadata.
   static constexpr uint16_t kCommitsMetadata = 1;
+  static constexpr uint32_t kWordBytes = 8;
 
   LogId log_id;
   /// The first appended byte, the new end of the log, or the offset of a metadata part.
   Lsn lsn;
   /// The log's marks after this entry.
   LogMarks marks;
+  /// Before compression.
   uint32_t payload_bytes = 0;
+  /// Of the stored bytes.
   uint32_t payload_checksum = 0;
   /// Number of the log's earlier entries that are not appends. After a lost batch, it shows whether
   /// the log lost only bytes.
   uint32_t control_count = 0;
   EntryType type = EntryType::kAppend;
-  uint16_t flags = 0;
+  uint16_t flags : 1 = 0;
+  /// If not 0, the payload is stored as the result of suppress_zeros, padded to this many words.
+  uint16_t compressed_word_count : 15 = 0;
 
+  uint32_t get_compressed_bytes() const { return compressed_word_count * kWordBytes; }
+  uint32_t get_stored_bytes() const {
+    return compressed_word_count > 0 ? get_compressed_bytes() : payload_bytes;
+  }
   bool has_log_bytes() const { return type == EntryType::kAppend && payload_bytes > 0; }
   /// Returns the end of the log before the log bytes of this entry, if any, are added.
   Lsn get_begin_lsn(Lsn previous_end_lsn) const {
@@ -94,6 +104,7 @@ struct BatchHeader {
   uint64_t sequence = 0;
   /// Every batch up to this sequence was durable before this one was submitted.
   uint64_t durable_sequence = 0;
+  /// As stored.
   uint32_t payload_bytes = 0;
   uint32_t entry_count = 0;
   uint32_t entries_checksum = 0;
@@ -113,9 +124,12 @@ struct IndexEntry {
   uint32_t offset = 0;
   uint32_t size = 0;
   uint32_t checksum = 0;
-  uint32_t reserved = 0;
+  /// 0 if the payload is not compressed.
+  uint32_t compressed_bytes = 0;
 
   Lsn get_end_lsn() const { return lsn + size; }
+  uint32_t get_stored_bytes() const { return compressed_bytes > 0 ? compressed_bytes : size; }
+  uint64_t get_end_offset() const { return uint64_t{offset} + get_stored_bytes(); }
 };
 static_assert(sizeof(IndexEntry) == 32);
 
@@ -129,6 +143,9 @@ uint32_t compute_header_checksum(std::string_view header);
 /// and checksum fields of `header`.
 Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries,
                    uint64_t buffer_offset = 0);
+
+/// Sets the checksum of `header`, and copies it to `target`.
+void store_batch_header(BatchHeader& header, char* target);
 
 /// Returns the header at the start of `block` if it is intact and belongs at this location.
 /// Without `generation`, it may be from any use of the segment.

@@ -61,15 +61,27 @@ Head* HeadTable::find_or_open_head(size_t index) {
 }
 
 uint64_t HeadTable::get_free_bytes(const Head& head) const {
-  return compute_batch_capacity(limits_.segment_bytes, head.offset, head.index_entry_count);
+  return compute_batch_capacity(limits_.segment_bytes, head.offset + head.reserved_bytes,
+                                head.index_entry_count);
 }
 
-void HeadTable::add_batch(Head& head, uint64_t sequence, uint64_t size,
-                          uint64_t index_entry_count) {
-  head.offset += size;
+Reservation HeadTable::reserve_space(Head& head, uint64_t size, uint64_t index_entry_count) {
+  const Reservation reservation{head.segment_id, size};
+  ++reservation_count_;
+  head.reserved_bytes += size;
   head.index_entry_count += index_entry_count;
-  head.last_sequence = sequence;
   if (get_free_bytes(head) < std::max(kBlockBytes, limits_.min_share_bytes)) retire_head(head);
+  return reservation;
+}
+
+Head& HeadTable::take_reservation(const Reservation& reservation) {
+  auto* open_head = std::ranges::find(heads_, reservation.segment_id, &Head::segment_id);
+  Head& head = open_head != heads_.end()
+                   ? *open_head
+                   : *std::ranges::find(retired_heads_, reservation.segment_id, &Head::segment_id);
+  --reservation_count_;
+  head.reserved_bytes -= reservation.size;
+  return head;
 }
 
 void HeadTable::retire_extra_heads(uint64_t sequence) {
@@ -82,8 +94,9 @@ void HeadTable::retire_extra_heads(uint64_t sequence) {
 std::vector<SegmentId> HeadTable::take_retired_segments(uint64_t sequence) {
   std::vector<SegmentId> segment_ids;
   std::erase_if(retired_heads_, [&](const Head& head) {
-    if (head.last_sequence <= sequence) segment_ids.push_back(head.segment_id);
-    return head.last_sequence <= sequence;
+    if (head.last_sequence > sequence || head.reserved_bytes > 0) return false;
+    segment_ids.push_back(head.segment_id);
+    return true;
   });
   return segment_ids;
 }

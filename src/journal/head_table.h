@@ -20,12 +20,21 @@ struct Head {
   SegmentId segment_id = kNoSegment;
   uint64_t generation = 0;
   std::shared_ptr<File> file;
-  /// The end, the index entries and the last of the batches that were placed in it.
+  /// The end and the last of the batches that were placed in it.
   uint64_t offset = 0;
-  uint64_t index_entry_count = 0;
   uint64_t last_sequence = 0;
+  /// Space for the batches that lanes are sealing.
+  uint64_t reserved_bytes = 0;
+  /// Includes those batches.
+  uint64_t index_entry_count = 0;
 
   bool is_open() const { return segment_id != kNoSegment; }
+};
+
+/// Space in a segment for a batch whose compressed size is not known yet.
+struct Reservation {
+  SegmentId segment_id = kNoSegment;
+  uint64_t size = 0;
 };
 
 /// Returns the head for the log bytes of one class from one lane. Expendable log is divided by
@@ -56,13 +65,16 @@ class HeadTable {
   Head* find_or_open_head(size_t index);
   /// Returns the most bytes that a batch in `head` may have.
   uint64_t get_free_bytes(const Head& head) const;
-  /// Retires `head` if the batch fills it.
-  void add_batch(Head& head, uint64_t sequence, uint64_t size, uint64_t index_entry_count);
+  /// Retires `head` if the reservation fills it.
+  Reservation reserve_space(Head& head, uint64_t size, uint64_t index_entry_count);
+  /// Ends `reservation`, and returns its head, which may be retired. The caller adds the batch.
+  Head& take_reservation(const Reservation& reservation);
+  bool has_reservation() const { return reservation_count_ > 0; }
 
   /// Retires the heads other than 0 whose last batch is at most `sequence`.
   void retire_extra_heads(uint64_t sequence);
   bool has_retired_segment() const { return !retired_heads_.empty(); }
-  /// Returns the retired segments whose batches are at most `sequence`.
+  /// Returns the retired segments that have no reservation, and no batch above `sequence`.
   std::vector<SegmentId> take_retired_segments(uint64_t sequence);
 
  private:
@@ -75,6 +87,7 @@ class HeadTable {
   std::vector<Head> retired_heads_;
   uint64_t other_available_count_ = 0;
   uint64_t short_lived_count_ = 0;
+  size_t reservation_count_ = 0;
   bool is_extra_head_missing_ = false;
 };
 

@@ -26,7 +26,11 @@ Bytes generate_batch(FuzzedDataProvider& input, BatchHeader header) {
              compute_checksum(payload),
              input.ConsumeIntegralInRange<uint32_t>(0, 3),
              static_cast<EntryType>(input.ConsumeIntegralInRange(0, 5)),
-             input.ConsumeIntegralInRange<uint16_t>(0, 1)};
+             input.ConsumeBool()};
+    if (payload.size() % Entry::kWordBytes == 0 && input.ConsumeBool()) {
+      entry.compressed_word_count = payload.size() / Entry::kWordBytes;
+      entry.payload_bytes = input.ConsumeIntegralInRange<uint32_t>(0, 8 * payload.size());
+    }
   }
   return finish_batch(buffer, header, entries);
 }

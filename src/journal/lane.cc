@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kLazyDelay = std::chrono::milliseconds(50);
 /// This much log is staged without waiting for the deadline. Less would add too much padding.
 constexpr uint64_t kEarlyBatchBytes = 64 * kKiB;
+/// Bounds the padding if the duration of a group is not known yet, or is very short.
+constexpr Duration kMinStagingInterval = std::chrono::microseconds(100);
 /// Early batches leave a quiet log this part of the lane's share of a group.
 constexpr uint64_t kDeadlineBatchDivisor = 4;
 /// The active lanes share this many times max_batch_bytes per group, so that an overload lengthens
@@ -103,7 +105,7 @@ void Lane::update() {
   if (!progress) return;
   if (std::exchange(group_number_, progress->group_count + 1) != progress->group_count + 1) {
     group_bytes_ = 0;
-    is_deadline_handled_ = false;
+    next_deadline_.reset();
     max_group_bytes_ = context_->limits.max_batch_bytes * kGroupBatchCount /
                        std::max<uint64_t>(progress->active_lane_count, kGroupBatchCount);
   }
@@ -112,8 +114,7 @@ void Lane::update() {
     const TimePoint now = loop_.get_time();
     queue_time_ = queue_time_.value_or(now);
     // A lane without logs cannot be woken.
-    if (!progress->staging_deadline || !deadline_timer_ ||
-        is_staging_due(*progress->staging_deadline, now)) {
+    if (!progress->staging_deadline || !deadline_timer_ || is_staging_due(*progress, now)) {
       stage_batches(now);
     }
   }
@@ -121,14 +122,18 @@ void Lane::update() {
   acknowledge_batches();
 }
 
-bool Lane::is_staging_due(TimePoint deadline, TimePoint now) {
+/// The deadline repeats, so that the log which arrives during a slow write is in the next group.
+bool Lane::is_staging_due(const Sequencer::Progress& progress, TimePoint now) {
+  const TimePoint deadline = next_deadline_.value_or(*progress.staging_deadline);
   if (deadline == TimePoint::max()) return false;
+  const bool has_share_left = group_bytes_ < max_group_bytes_;
   if (now < deadline) {
     deadline_timer_->start(deadline - now);
-  } else if (!std::exchange(is_deadline_handled_, true)) {
+  } else if (has_share_left || !next_deadline_) {
+    next_deadline_ = now + std::max(progress.staging_interval, kMinStagingInterval);
     return true;
   }
-  return new_bytes_ >= kEarlyBatchBytes && group_bytes_ < max_group_bytes_;
+  return new_bytes_ >= kEarlyBatchBytes && has_share_left;
 }
 
 /// Acknowledgements are cumulative, so each log gets only its last.
@@ -157,6 +162,7 @@ void Lane::stage_batches(TimePoint now) {
     staged_classes.set(static_cast<size_t>(retention));
     stage_batch(retention, max_bytes, now);
   }
+  if (deadline_timer_ && !has_due_mutations()) deadline_timer_->cancel();
   new_bytes_ = 0;
   queue_time_.reset();
 }
@@ -167,23 +173,23 @@ void Lane::stage_batch(RetentionClass retention, uint64_t max_bytes, TimePoint n
     planner_.fill_batch(batch_, admission, group_number_, now);
     return batch_;
   };
-  std::optional<DurableBatch> placed =
-      context_->sequencer.place_batch(index_, get_head_index(retention, index_), std::ref(stage));
-  if (!placed) return;
+  Sequencer& sequencer = context_->sequencer;
+  const std::optional<Reservation> reservation =
+      sequencer.reserve_batch(index_, get_head_index(retention, index_), std::ref(stage));
+  if (!reservation) return;
   staging_time_ = now;
-  placed->queue_time = queue_time_.value_or(now);
-  Bytes blocks = batch_.seal(placed->header, placed->entries, placed->metadata);
-  group_bytes_ += blocks.size();
+  SealedBatch sealed = batch_.seal();
+  sealed.batch.queue_time = queue_time_.value_or(now);
+  group_bytes_ += sealed.blocks.size();
+  const TimePoint sealed_time = loop_.get_time();
+  const uint64_t sequence = sequencer.place_batch(index_, *reservation, std::move(sealed));
   for (const StagedEntry& staged : batch_.get_entries()) {
     if (!staged.is_last_of_log) continue;
     record_trace({TraceEvent::kLogStaged, static_cast<uint32_t>(staged.entry.log_id.value),
-                  staged.log->staging.end_lsn.value, placed->header.sequence});
+                  staged.log->staging.end_lsn.value, sequence, sealed_time});
     pending_acknowledgements_.push_back(
-        {placed->header.sequence,
-         staged.log,
-         {staged.ticket, staged.entry.marks, staged.log->staging.end_lsn}});
+        {sequence, staged.log, {staged.ticket, staged.entry.marks, staged.log->staging.end_lsn}});
   }
-  context_->sequencer.seal_batch(std::move(*placed), std::move(blocks));
 }
 
 }  // namespace walwitness::journal

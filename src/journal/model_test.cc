@@ -37,6 +37,8 @@ class RandomWorkload : public SimulatedJournal {
 
   /// Loses durable writes in each crash, to show that the checker can fail.
   bool restores_old_disk = false;
+  /// Makes about half of the appends compressible.
+  bool has_compressible_log = false;
 
  private:
   void run_operation() {
@@ -95,7 +97,7 @@ class RandomWorkload : public SimulatedJournal {
     const Lsn end_lsn = positions.write_lsn + size;
     const AppendMarks marks{random_.draw_bool(0.8) ? end_lsn : Lsn{},
                             draw_lsn(positions.start_lsn, end_lsn)};
-    const uint64_t salt = random_.generate();
+    const uint64_t salt = random_.generate() & ~(has_compressible_log ? 0 : kCompressibleSalt);
     log.append(Bytes(generate_bytes(salt, positions.write_lsn, size)), marks);
     models_.at(id).append(salt, size, marks);
   }
@@ -213,7 +215,12 @@ TEST(JournalModelTest, RecoversAPrefixOfRandomMutations) {
   const uint64_t seed_count = get_environment_integer("JOURNAL_SEED_COUNT", 60);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    RandomWorkload(seed).run(2000);
+    for (const bool has_compressible_log : {false, true}) {
+      SCOPED_TRACE(fmt::format("has_compressible_log={}", has_compressible_log));
+      RandomWorkload workload(seed);
+      workload.has_compressible_log = has_compressible_log;
+      workload.run(2000);
+    }
   }
 }
 

@@ -104,12 +104,12 @@ Result<VerifiedRead> OfflineJournal::read_verified(LogId log_id, Lsn begin_lsn, 
                           is_hole ? nullptr : &loaded_index_, kMaxSpanBytes);
   if (!raw.entries.empty()) {
     const uint64_t offset = align_down(raw.entries.front().offset);
-    const uint64_t span_bytes = raw.entries.back().offset + raw.entries.back().size - offset;
+    const uint64_t span_bytes = raw.entries.back().get_end_offset() - offset;
     BlockReader reader(*loaded_file_, 0);
     ASSIGN_OR_RETURN(const std::string_view content, reader.read(offset, span_bytes));
     const Bytes span = pad_with_zeros(content, span_bytes);
     for (const IndexEntry& entry : raw.entries) {
-      raw.parts.push_back(span.slice(entry.offset - offset, entry.size));
+      raw.parts.push_back(span.slice(entry.offset - offset, entry.get_stored_bytes()));
     }
   }
   return verify_read(raw);

@@ -3,8 +3,21 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/zero_suppression.h"
+#include "journal/part_joiner.h"
 
 namespace walwitness::journal {
+namespace {
+
+/// Copies or decompresses the payload of `entry` to `target`. Returns false if it is damaged.
+bool decode_payload(const IndexEntry& entry, std::string_view stored, char* target) {
+  if (compute_checksum(stored) != entry.checksum) return false;
+  if (entry.compressed_bytes > 0) return restore_zeros(stored, {target, entry.size});
+  stored.copy(target, stored.size());
+  return true;
+}
+
+}  // namespace
 
 Result<Bytes> VerifiedRead::get_data() const {
   if (!data.empty()) return data;
@@ -19,33 +32,24 @@ Bytes pad_with_zeros(std::string_view content, size_t size) {
   return Bytes(std::move(padded));
 }
 
-Bytes join_parts(const std::vector<Bytes>& parts) {
-  if (parts.size() == 1) return parts.front();
-  size_t size = 0;
-  for (const Bytes& part : parts) size += part.size();
-  const Buffer buffer(size);
-  char* target = buffer.data();
-  for (const Bytes& part : parts) target = std::copy_n(part.data(), part.size(), target);
-  return buffer.share(0, size);
-}
-
 VerifiedRead verify_read(const RawRead& read) {
   const LogRange& range = read.range;
   if (read.entries.empty()) return {.damaged_range = range, .has_read_error = read.has_read_error};
-  const Bytes payloads = join_parts(read.parts);
   const Lsn first_lsn = read.entries.front().lsn;
+  const Buffer payloads(read.entries.back().get_end_lsn() - first_lsn);
+  PartJoiner joiner(read.parts);
   VerifiedRead verified{.has_read_error = read.has_read_error};
   Lsn end_lsn = range.end_lsn;
   for (const IndexEntry& entry : read.entries) {
-    if (compute_checksum(payloads.view().substr(entry.lsn - first_lsn, entry.size)) !=
-        entry.checksum) {
+    if (!decode_payload(entry, joiner.take_bytes(entry.get_stored_bytes()),
+                        payloads.data() + (entry.lsn - first_lsn))) {
       end_lsn = entry.lsn;
       verified.damaged_range = {range.log_id, std::max(entry.lsn, read.extent_begin_lsn),
                                 std::min(entry.get_end_lsn(), read.extent_end_lsn)};
       break;
     }
   }
-  verified.data = payloads.slice(range.begin_lsn - first_lsn, end_lsn - range.begin_lsn);
+  verified.data = payloads.share(range.begin_lsn - first_lsn, end_lsn - range.begin_lsn);
   return verified;
 }
 

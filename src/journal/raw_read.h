@@ -12,7 +12,7 @@ struct RawRead {
   Lsn extent_begin_lsn;
   Lsn extent_end_lsn;
   std::vector<IndexEntry> entries;
-  /// The concatenation is the payloads of `entries`.
+  /// The concatenation is the stored payloads of `entries`.
   std::vector<Bytes> parts;
   /// See Segment::has_read_error.
   bool has_read_error = false;
@@ -34,8 +34,5 @@ VerifiedRead verify_read(const RawRead& read);
 
 /// Extends the result of a read beyond the end of a file. The zeros fail their checksums.
 Bytes pad_with_zeros(std::string_view content, size_t size);
-
-/// Returns the concatenation of `parts`.
-Bytes join_parts(const std::vector<Bytes>& parts);
 
 }  // namespace walwitness::journal

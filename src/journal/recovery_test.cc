@@ -372,7 +372,8 @@ TEST_F(RecoveryTest, RebuildsADamagedIndex) {
 
 TEST_F(RecoveryTest, IgnoresPayloadsThatImitateBatches) {
   start();
-  append_durably(1, 1000);
+  // This batch has little padding, so that its copy is not compressed.
+  append_durably(1, 3900);
   const Location location = locate_byte(1, Lsn{0});
   const std::string batch = get_disk().read_file(location.path).substr(0, kBlockBytes);
   // The copy is block-aligned in the file, and recovery searches there once the header is torn.
@@ -381,7 +382,7 @@ TEST_F(RecoveryTest, IgnoresPayloadsThatImitateBatches) {
   ASSERT_TRUE(get_disk().read_file(location.path).substr(2 * kBlockBytes, kBlockBytes) == batch);
   get_disk().overwrite_file(location.path, kBlockBytes, std::string(kSectorBytes, '\0'));
   start_from(get_disk().copy_image());
-  EXPECT_EQ(get_flush_lsn(1), Lsn{1000});
+  EXPECT_EQ(get_flush_lsn(1), Lsn{3900});
   EXPECT_TRUE(has_appended_bytes(1));
   EXPECT_EQ(journal->get_statistics().recovery_problem_count, 0);
 }

@@ -1,6 +1,7 @@
 #include "journal/scrubber.h"
 
 #include "base/checksum.h"
+#include "journal/part_joiner.h"
 
 namespace walwitness::journal {
 namespace {
@@ -65,10 +66,9 @@ void Scrubber::verify_next_step() {
     for (; entry_position_ < all_entries.size() && read_bytes < kStepBytes; ++entry_position_) {
       const IndexEntry& entry = all_entries[entry_position_];
       if (!find_live_range(entry)) continue;
-      const uint64_t gap_bytes = entries.empty()
-                                     ? kBlockBytes
-                                     : entry.offset - entries.back().offset - entries.back().size;
-      read_bytes += entry.size + std::min(gap_bytes, kBlockBytes);
+      const uint64_t gap_bytes =
+          entries.empty() ? kBlockBytes : entry.offset - entries.back().get_end_offset();
+      read_bytes += entry.get_stored_bytes() + std::min(gap_bytes, kBlockBytes);
       entries.push_back(entry);
     }
     if (entries.empty()) return finish_segment();
@@ -103,12 +103,11 @@ std::optional<LogRange> Scrubber::find_live_range(const IndexEntry& entry) const
 
 void Scrubber::verify_payloads(const std::vector<IndexEntry>& entries,
                                const std::vector<Bytes>& parts) {
-  Bytes payloads = join_parts(parts);
+  PartJoiner joiner(parts);
   for (const IndexEntry& entry : entries) {
-    if (compute_checksum(payloads.view().substr(0, entry.size)) != entry.checksum) {
+    if (compute_checksum(joiner.take_bytes(entry.get_stored_bytes())) != entry.checksum) {
       if (const std::optional<LogRange> range = find_live_range(entry)) logs_.post_damage(*range);
     }
-    payloads.remove_prefix(entry.size);
   }
 }
 

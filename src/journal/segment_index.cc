@@ -7,10 +7,10 @@ std::optional<SegmentIndex> SegmentIndex::parse(std::string_view encoded, uint64
   uint64_t end_offset = 0;
   for (const IndexEntry& entry : load_array<IndexEntry>(encoded)) {
     if (entry.offset < end_offset || entry.size == 0 || entry.size > kMaxPayloadBytes ||
-        entry.size > kMaxLsn - entry.lsn) {
+        entry.size > kMaxLsn - entry.lsn || entry.compressed_bytes > entry.size) {
       return std::nullopt;
     }
-    end_offset = uint64_t{entry.offset} + entry.size;
+    end_offset = entry.get_end_offset();
     index.add_entry(entry);
   }
   if (end_offset > data_bytes) return std::nullopt;
@@ -20,12 +20,13 @@ std::optional<SegmentIndex> SegmentIndex::parse(std::string_view encoded, uint64
 void SegmentIndex::add_entry(const IndexEntry& entry) {
   LogEntries& log = logs_[entry.log_id];
   log.positions.push_back(static_cast<uint32_t>(entries_.size()));
-  log.byte_count += entry.size;
+  log.byte_count += entry.get_stored_bytes();
   entries_.push_back(entry);
 }
 
 void SegmentIndex::add_entry(const Entry& entry, uint32_t payload_offset) {
-  add_entry({entry.log_id, entry.lsn, payload_offset, entry.payload_bytes, entry.payload_checksum});
+  add_entry({entry.log_id, entry.lsn, payload_offset, entry.payload_bytes, entry.payload_checksum,
+             entry.get_compressed_bytes()});
 }
 
 uint64_t SegmentIndex::get_log_bytes(LogId log_id) const {

@@ -17,6 +17,7 @@ class SegmentIndex {
   void add_entry(const Entry& entry, uint32_t payload_offset);
 
   std::span<const IndexEntry> get_entries() const { return entries_; }
+  /// Returns the size of the log's payloads as they are stored.
   uint64_t get_log_bytes(LogId log_id) const;
   /// Returns the range from each log's first payload to its last, in the order of the log ids.
   std::vector<LogRange> list_log_ranges() const;

@@ -345,7 +345,8 @@ void SegmentPool::close_segment(SegmentId segment_id) {
     Segment& closed = context_.catalog.get_segment(segment_id);
     closed.index_bytes = static_cast<uint32_t>(size);
     closed.index_checksum = checksum;
-    closed.close_time = context_.loop.get_time();
+    closed.close_time = closed.stable_time = context_.loop.get_time();
+    closed.stable_bytes = closed.live_bytes;
     context_.catalog.set_segment_state(segment_id, SegmentState::kClosed);
     index_cache_.insert(segment_id);
     unpin_segment(context_, segment_id);

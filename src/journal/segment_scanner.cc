@@ -15,11 +15,11 @@ ScannedBatch verify_batch(const BatchHeader& header, std::string_view content) {
   batch.has_intact_entries = true;
   uint32_t position = sizeof(BatchHeader);
   for (const Entry& entry : *entries) {
-    const std::string_view payload = content.substr(position, entry.payload_bytes);
+    const std::string_view payload = content.substr(position, entry.get_stored_bytes());
     batch.entries.push_back(
         {entry, header.offset + position, compute_checksum(payload) == entry.payload_checksum,
          std::string(entry.type == EntryType::kMetadataPart ? payload : std::string_view())});
-    position += entry.payload_bytes;
+    position += entry.get_stored_bytes();
   }
   return batch;
 }

@@ -43,47 +43,49 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
                     .active_lane_count = active_lane_count_};
   if (queue_.is_writing()) {
     lanes_[lane_index].is_waiting |= has_mutations;
+    progress.staging_interval = group_duration_ * kStagingDeadlinePercent / 100;
     progress.staging_deadline =
-        lanes_.size() == 1 ? TimePoint::max()
-                           : group_start_time_ + group_duration_ * kStagingDeadlinePercent / 100;
+        lanes_.size() == 1 ? TimePoint::max() : group_start_time_ + progress.staging_interval;
   }
   return progress;
 }
 
-std::optional<DurableBatch> Sequencer::place_batch(size_t lane_index, size_t head_index,
-                                                   const Stager& stage) {
+std::optional<Reservation> Sequencer::reserve_batch(size_t lane_index, size_t head_index,
+                                                    const Stager& stage) {
   const std::unique_lock lock = spin_and_lock(mutex_);
   if (!is_running_) return std::nullopt;
-  LaneState& lane = lanes_[lane_index];
   const auto supply = std::pair(heads_.count_successors(), heads_.count_extra_heads());
   Head* head = is_paused_ ? nullptr : heads_.find_or_open_head(head_index);
   if (supply != std::pair(heads_.count_successors(), heads_.count_extra_heads())) report_change();
   const Batch* batch =
       head ? &stage(heads_.get_free_bytes(*head), heads_.get_admission(*head)) : nullptr;
   if (batch == nullptr || batch->get_entries().empty()) {
-    lane.is_waiting = true;
+    lanes_[lane_index].is_waiting = true;
     return std::nullopt;
   }
-
-  lane.last_sequence = ++last_sequence_;
-  DurableBatch placed{head->segment_id,
-                      {.offset = static_cast<uint32_t>(head->offset),
-                       .generation = head->generation,
-                       .sequence = last_sequence_,
-                       .durable_sequence = durable_sequence_}};
-  queue_.add_batch(head->file);
-  heads_.add_batch(*head, last_sequence_, batch->get_size(), batch->get_index_entry_count());
-  return placed;
+  return heads_.reserve_space(*head, batch->get_max_size(), batch->get_index_entry_count());
 }
 
-void Sequencer::seal_batch(DurableBatch batch, Bytes blocks) {
+uint64_t Sequencer::place_batch(size_t lane_index, const Reservation& reservation,
+                                SealedBatch sealed) {
   std::unique_lock lock = spin_and_lock(mutex_);
-  if (!is_running_) return;
-  const uint64_t index = batch.header.sequence - durable_sequence_ - 1;
-  queue_.seal_batch(index, std::move(batch), std::move(blocks));
-  if (queue_.is_writing() || std::exchange(is_writer_woken_, true)) return;
+  const uint64_t sequence = last_sequence_ + 1;
+  if (!is_running_) return sequence;
+  Head& head = heads_.take_reservation(reservation);
+  head.last_sequence = lanes_[lane_index].last_sequence = last_sequence_ = sequence;
+  sealed.batch.segment_id = head.segment_id;
+  BatchHeader& header = sealed.batch.header;
+  header.offset = static_cast<uint32_t>(head.offset);
+  header.generation = head.generation;
+  header.sequence = sequence;
+  header.durable_sequence = durable_sequence_;
+  store_batch_header(header, sealed.header_target);
+  head.offset += sealed.blocks.size();
+  queue_.add_batch(head.file, std::move(sealed.batch), std::move(sealed.blocks));
+  if (queue_.is_writing() || std::exchange(is_writer_woken_, true)) return sequence;
   lock.unlock();
   wake_writer_();
+  return sequence;
 }
 
 Sequencer::Group Sequencer::start_group(TimePoint now) {
@@ -108,7 +110,7 @@ Sequencer::Group Sequencer::finish_group(TimePoint now) {
   queue_.finish_group(now, durable_batches_);
   uint64_t group_bytes = 0;
   for (const DurableBatch& batch : std::span(durable_batches_).subspan(first_index)) {
-    statistics_.appended_bytes += batch.header.payload_bytes - batch.metadata.size();
+    statistics_.appended_bytes += batch.log_bytes;
     group_bytes += batch.header.get_batch_bytes();
   }
   const uint64_t previous_sequence =
@@ -203,7 +205,8 @@ void Sequencer::update_supply(std::vector<Head> new_successors, uint64_t other_a
 
 bool Sequencer::try_pause() {
   const std::lock_guard lock(mutex_);
-  is_paused_ = durable_sequence_ == last_sequence_ && durable_batches_.empty();
+  is_paused_ =
+      durable_sequence_ == last_sequence_ && durable_batches_.empty() && !heads_.has_reservation();
   return is_paused_;
 }
 

@@ -22,6 +22,8 @@ class Sequencer {
     /// Set while a group is written: the time shortly before its expected end. A lane that has
     /// the device to itself has the maximum, and stages when the group has ended.
     std::optional<TimePoint> staging_deadline;
+    /// The time from one deadline to the next, while a group takes longer than expected.
+    Duration staging_interval{};
     /// The lanes that had batches in the last durable group, or after it.
     size_t active_lane_count = 0;
   };
@@ -48,13 +50,14 @@ class Sequencer {
   /// Returns nullopt if nothing more may be acknowledged. With `has_mutations`, the lane is woken
   /// after the current group.
   std::optional<Progress> get_progress(size_t lane_index, bool has_mutations);
-  /// Returns the segment and header of a new batch, which the lane must seal. Returns nullopt if
-  /// `stage` left it empty or was not called, and then wakes the lane once another attempt may have
-  /// another result.
-  std::optional<DurableBatch> place_batch(size_t lane_index, size_t head_index,
-                                          const Stager& stage);
-  /// Wakes the writer if it is idle.
-  void seal_batch(DurableBatch batch, Bytes blocks);
+  /// Reserves space for a new batch, which the lane must seal and place. Returns nullopt if `stage`
+  /// left it empty or was not called, and then wakes the lane once another attempt may have another
+  /// result.
+  std::optional<Reservation> reserve_batch(size_t lane_index, size_t head_index,
+                                           const Stager& stage);
+  /// Returns the sequence of the batch, and wakes the writer if it is idle. A batch gets its
+  /// sequence only now, so that a lane which is preempted while it seals delays no other.
+  uint64_t place_batch(size_t lane_index, const Reservation& reservation, SealedBatch sealed);
 
   // For GroupWriter.
 

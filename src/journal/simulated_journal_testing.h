@@ -11,13 +11,17 @@
 /// A journal on a simulated machine, for tests and benchmarks.
 namespace walwitness::journal {
 
+/// A salt with this bit gives bytes of which about half are zeros, so that they are compressed.
+inline constexpr uint64_t kCompressibleSalt = uint64_t{1} << 40;
+
 /// Returns pseudo-random bytes that depend only on `salt` and their LSNs.
 inline std::string generate_bytes(uint64_t salt, Lsn begin_lsn, uint64_t size) {
   const uint64_t skipped_bytes = begin_lsn.value % 8;
   std::string bytes((skipped_bytes + size + 7) / 8 * 8, '\0');
   const uint64_t base = simulation::Random(salt).generate() + begin_lsn.value / 8;
   for (uint64_t index = 0; index < bytes.size() / 8; ++index) {
-    const uint64_t word = simulation::Random(base + index).generate();
+    uint64_t word = simulation::Random(base + index).generate();
+    if ((salt & kCompressibleSalt) != 0) word &= (word & 0x0101010101010101) * 0xff;
     std::copy_n(reinterpret_cast<const char*>(&word), 8, &bytes[index * 8]);
   }
   return bytes.substr(skipped_bytes, size);

@@ -44,6 +44,17 @@ class SpaceTest : public JournalTest {
   }
 };
 
+// As PostgreSQL's streams, which release a WAL segment at a time.
+TEST_F(SpaceTest, DoesNotCompactASegmentWhileItsLogsAreReleasedOneByOne) {
+  use_large_journal();
+  start();
+  constexpr uint64_t kUnitBytes = 40 * 16'000;
+  run_rounds(300, [&](uint64_t id) {
+    return (get_log(id).get_positions().flush_lsn.value + id * kUnitBytes / 40) % kUnitBytes;
+  });
+  EXPECT_EQ(journal->get_statistics().compacted_bytes, 0);
+}
+
 TEST_F(SpaceTest, CompletesControlMutationsOnAFullDevice) {
   start();
   append_durably(2, 1000);

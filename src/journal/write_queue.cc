@@ -5,16 +5,10 @@
 
 namespace walwitness::journal {
 
-void WriteQueue::seal_batch(size_t index, DurableBatch batch, Bytes blocks) {
-  batches_[index].batch = std::move(batch);
-  batches_[index].blocks = std::move(blocks);
-}
-
 std::vector<SegmentWrite> WriteQueue::start_group() {
   std::vector<SegmentWrite> writes;
   if (is_writing()) return writes;
   for (auto& [file, batch, blocks] : batches_) {
-    if (blocks.empty()) break;
     auto write = std::ranges::find(writes, batch.segment_id, &SegmentWrite::segment_id);
     if (write == writes.end()) {
       write = writes.insert(write, {batch.segment_id, std::move(file), batch.header.offset});

@@ -14,9 +14,19 @@ struct DurableBatch {
   std::vector<Entry> entries;
   /// The payloads of the metadata parts, concatenated.
   std::string metadata;
+  /// The size of the other payloads before compression.
+  uint64_t log_bytes = 0;
   /// When the first of its mutations was queued, and when it became durable.
   TimePoint queue_time;
   TimePoint durable_time;
+};
+
+/// A batch that lacks only its location and sequence.
+struct SealedBatch {
+  DurableBatch batch;
+  Bytes blocks;
+  /// The start of `blocks`.
+  char* header_target = nullptr;
 };
 
 /// Adjacent batches of one segment.
@@ -33,12 +43,12 @@ struct SegmentWrite {
 class WriteQueue {
  public:
   /// Adds the batch with the next sequence.
-  void add_batch(std::shared_ptr<File> file) { batches_.push_back({std::move(file)}); }
-  /// `index` counts from the oldest batch.
-  void seal_batch(size_t index, DurableBatch batch, Bytes blocks);
+  void add_batch(std::shared_ptr<File> file, DurableBatch batch, Bytes blocks) {
+    batches_.push_back({std::move(file), std::move(batch), std::move(blocks)});
+  }
 
   bool is_writing() const { return group_size_ > 0; }
-  /// Makes the batches before the first unsealed one the group. Returns no write if there is none.
+  /// Makes all batches the group. Returns no write if there is none, or a group is being written.
   std::vector<SegmentWrite> start_group();
   /// Moves the group's batches to `durable_batches`.
   void finish_group(TimePoint now, std::vector<DurableBatch>& durable_batches);
@@ -47,7 +57,6 @@ class WriteQueue {
   struct QueuedBatch {
     std::shared_ptr<File> file;
     DurableBatch batch;
-    /// Empty until the batch is sealed.
     Bytes blocks;
   };
 
