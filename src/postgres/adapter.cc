@@ -91,6 +91,10 @@ class PostgresStreamAdapter final : public StreamAdapter {
   }
 
   Lsn get_retained_lsn(Lsn slot_lsn) const override { return cluster_.get_retained_lsn(slot_lsn); }
+  uint64_t get_release_unit_bytes(const std::string& adapter_metadata) const override {
+    const Result<ClusterMetadata> metadata = decode_metadata(adapter_metadata);
+    return metadata ? metadata->segment_bytes : 0;
+  }
   bool is_durable_log_committed() const override { return true; }
   uint64_t get_unverified_bytes() const override { return slot_ownership_.get_unverified_bytes(); }
 

@@ -182,6 +182,10 @@ class StreamAdapter {
   /// Returns the position from which log is kept and backfilled for a slot at `slot_lsn`. Must be
   /// monotonic, and at most `slot_lsn`.
   virtual Lsn get_retained_lsn(Lsn slot_lsn) const { return slot_lsn; }
+  /// Returns the most log that get_retained_lsn keeps below a slot, given `adapter_metadata`.
+  virtual uint64_t get_release_unit_bytes(const std::string& /*adapter_metadata*/) const {
+    return 0;
+  }
   /// Returns true if the primary sends only what it has flushed, so that commit_lsn is the durable
   /// record boundary.
   virtual bool is_durable_log_committed() const { return false; }

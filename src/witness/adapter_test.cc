@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kSegmentBytes = 64 * kKiB;
+/// A host of the default capacity has room for two such streams.
+constexpr const char* kLargeSegmentMetadata = "segments of 16 MiB";
 
 /// Has PostgreSQL's traits: it takes log from its primary without a session, all durable log is
 /// committed, and readers start at a segment boundary.
@@ -30,6 +32,9 @@ class SegmentStreamAdapter final : public StreamAdapter {
   }
   Lsn get_retained_lsn(Lsn slot_lsn) const override {
     return Lsn{slot_lsn.value / kSegmentBytes * kSegmentBytes};
+  }
+  uint64_t get_release_unit_bytes(const std::string& adapter_metadata) const override {
+    return adapter_metadata == kLargeSegmentMetadata ? 16 * kMiB : 0;
   }
   bool is_durable_log_committed() const override { return true; }
   std::string get_unprotected_reason() const override { return "the probe is pending"; }
@@ -160,6 +165,60 @@ TEST_F(AdapterTest, RefusesToStartWithoutAdapterOfStoredStream) {
   launch_host(hosts_[0]);
   wait_until([&] { return hosts_[0].start_status.has_value(); });
   EXPECT_EQ(get_error_code(*hosts_[0].start_status), ErrorCode::kInvalidArgument);
+}
+
+class SpaceReservationTest : public AdapterTest {
+ protected:
+  SpaceReservationTest() {
+    for (TestStream* stream : {&first_, &second_, &third_})
+      stream->configuration.database = DatabaseKind::kPostgres;
+    for (TestStream* stream : {&first_, &second_})
+      start_term(*stream, hosts_[0], make_request(*stream));
+  }
+
+  Synchronize make_request(const TestStream& stream) {
+    Synchronize request =
+        make_synchronize(stream, Term{stream.configuration.term.value + 1}, {}, {});
+    request.adapter_metadata = kLargeSegmentMetadata;
+    return request;
+  }
+
+  TestStream& first_ = add_stream("first", {});
+  TestStream& second_ = add_stream("second", {});
+  TestStream& third_ = add_stream("third", {});
+};
+
+TEST_F(SpaceReservationTest, RefusesAStreamUntilAnotherHasLeft) {
+  for (const bool has_restarted : {false, true}) {
+    if (has_restarted) restart_host(hosts_[0]);
+    const Result<SynchronizeResponse> response = synchronize(hosts_[0], make_request(third_));
+    ASSERT_EQ(get_error_code(response), ErrorCode::kNoSpace);
+    EXPECT_THAT(response.error().message, testing::HasSubstr("raise --capacity"));
+  }
+  EXPECT_THAT(get_status(first_, hosts_[0]).unprotected_reason,
+              testing::Not(testing::HasSubstr("journal")));
+  move_stream(first_, hosts_[0], start_adapter_host("host-b"));
+  world_.run_for(1s);
+  EXPECT_TRUE(synchronize(hosts_[0], make_request(third_)));
+}
+
+TEST_F(SpaceReservationTest, RefusesAStreamThatLearnsItsSegmentSizeFromThePrimary) {
+  create_stream(third_, hosts_[0]);
+  std::optional<Status> saved;
+  get_adapter().stream.put_adapter_metadata(kLargeSegmentMetadata,
+                                            [&](Status status) { saved = status; });
+  wait_until([&] { return saved.has_value(); });
+  EXPECT_EQ(get_error_code(*saved), ErrorCode::kNoSpace);
+}
+
+TEST_F(SpaceReservationTest, KeepsAndReportsItsStreamsAfterTheCapacityHasShrunk) {
+  hosts_[0].options.journal.capacity_bytes = 32 * kMiB;
+  restart_host(hosts_[0]);
+  get_value(call(hosts_[0], Seal{first_.configuration, Term{2}}));
+  start_term(first_, hosts_[0], make_request(first_));
+  const StreamStatus status = get_status(first_, hosts_[0]);
+  EXPECT_EQ(status.role, WitnessRole::kServing);
+  EXPECT_THAT(status.unprotected_reason, testing::HasSubstr("the journal is too small"));
 }
 
 }  // namespace

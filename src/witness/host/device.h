@@ -15,7 +15,8 @@ struct Device {
 
   DeviceUsage get_usage() const {
     const JournalSpace space = journal->get_space();
-    return {space.usable_bytes, space.live_bytes, retired_bytes, stream_count, host_stream_count};
+    return {space.usable_bytes, space.live_bytes,  retired_bytes,
+            stream_count,       host_stream_count, unused_reserved_bytes};
   }
 
   /// Calls on_growth each time `usage` has grown by a part of the device, so that streams give up
@@ -43,6 +44,9 @@ struct Device {
   Task on_growth;
   std::atomic<uint64_t> usage_step_index = 0;
   std::atomic<uint64_t> retired_bytes = 0;
+  /// The sums over the streams' SpaceReservation.
+  std::atomic<uint64_t> reserved_bytes = 0;
+  std::atomic<uint64_t> unused_reserved_bytes = 0;
   std::atomic<size_t> stream_count = 0;
   std::atomic<size_t>& host_stream_count;
 };

@@ -35,9 +35,14 @@ bool StreamLimits::is_within_half_cap(Lsn lsn, Lsn commit_lsn) const {
          commit_lsn - offloaded_lsn <= host_cap_bytes / 2;
 }
 
+/// Leaves an eighth of the device within the shared bytes for the lag of replicas.
+uint64_t get_max_reserved_bytes(uint64_t usable_bytes) {
+  return usable_bytes / 4 * 3;
+}
+
 uint64_t compute_host_cap(const DeviceUsage& device, uint64_t stored_bytes) {
-  const uint64_t other_bytes =
-      subtract_saturating(device.live_bytes, device.retired_bytes + stored_bytes);
+  const uint64_t other_bytes = subtract_saturating(device.live_bytes + device.unused_reserved_bytes,
+                                                   device.retired_bytes + stored_bytes);
   const uint64_t available_bytes = subtract_saturating(get_shared_bytes(device), other_bytes);
   return std::max(available_bytes / 8 * 7, get_guaranteed_bytes(device));
 }

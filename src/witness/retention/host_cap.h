@@ -18,6 +18,8 @@ struct DeviceUsage {
   /// Streams that serve a term on this device, and on all devices.
   size_t stream_count = 0;
   size_t host_stream_count = 0;
+  /// Space that streams will fill without any lag; see SpaceReservation.
+  uint64_t unused_reserved_bytes = 0;
 };
 
 /// Limits a stream's log to `cap_bytes` beyond `base_lsn`.
@@ -56,7 +58,11 @@ struct StreamLimits {
   bool is_within_half_cap(Lsn lsn, Lsn commit_lsn) const;
 };
 
-/// Returns the log that a stream which stores `stored_bytes` now may store in total.
+/// Returns the limit of the sum of a device's SpaceReservation.
+uint64_t get_max_reserved_bytes(uint64_t usable_bytes);
+
+/// Returns the log that a stream may store in total. `stored_bytes` is what it stores now, plus the
+/// unused part of its reservation.
 uint64_t compute_host_cap(const DeviceUsage& device, uint64_t stored_bytes);
 
 /// `configured_cap_bytes` is Configuration::retention_cap_bytes.

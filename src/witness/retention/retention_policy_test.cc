@@ -121,6 +121,14 @@ TEST(HostCapTest, StreamsAtTheirCapsLeaveRoomForEveryWindow) {
   }
 }
 
+TEST(HostCapTest, LeavesTheUnusedReservationsOfOtherStreams) {
+  const DeviceUsage device{.usable_bytes = 64'000,
+                           .live_bytes = 8'000,
+                           .stream_count = 3,
+                           .unused_reserved_bytes = 16'000};
+  EXPECT_EQ(compute_host_cap(device, 8'000), 35'000);
+}
+
 TEST(HostCapTest, IgnoresOwnAndRetiredLog) {
   const DeviceUsage device{
       .usable_bytes = 64'000, .live_bytes = 50'000, .retired_bytes = 30'000, .stream_count = 1};

@@ -91,7 +91,7 @@ Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
   const LogPositions& head = context_.log.find_head()->get_positions();
   const DeviceUsage usage = context_.device.get_usage();
   context_.device.report_usage(usage);
-  limits_ = compute_stream_limits(context_.shard.options, usage, context_.log.get_stored_bytes(),
+  limits_ = compute_stream_limits(context_.shard.options, usage, context_.get_occupied_bytes(),
                                   configuration.retention_cap_bytes,
                                   context_.log.get_offloaded_log().has_store());
   limits_.offloaded_lsn = offloader_.get_offloaded_lsn();

@@ -13,8 +13,8 @@ void Backfill::update() {
     std::optional<LsnRange> gap = log.find_gap({needed_lsn, commit_lsn});
     if (!gap) continue;
     const uint64_t stored_bytes = log.get_stored_bytes();
-    const StreamLimits limits =
-        compute_stream_limits(context_.shard.options, context_.device.get_usage(), stored_bytes, 0);
+    const StreamLimits limits = compute_stream_limits(
+        context_.shard.options, context_.device.get_usage(), context_.get_occupied_bytes(), 0);
     // At the host cap, a little log just ahead of the slot still lets its replica advance.
     const Lsn limit_lsn = std::max(
         gap->begin_lsn + (limits.host_cap_bytes - std::min(limits.host_cap_bytes, stored_bytes)),

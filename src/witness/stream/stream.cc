@@ -65,6 +65,7 @@ void Stream::start(Term promised_term) {
   metadata_.promised_term = std::max(metadata_.promised_term, promised_term);
   if (metadata_.promised_term != Term{}) store_.save();
   update_role();
+  update_reservation();
 }
 
 void Stream::handle_saved() {
@@ -196,6 +197,7 @@ void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durabl
     status = make_error(ErrorCode::kLimitExceeded, "adapter metadata has size={}; the limit is {}",
                         metadata.size(), kMaxAdapterMetadataBytes);
   }
+  if (status) status = reserve_space(metadata);
   if (!status)
     return shard_.loop.defer(lifetime_.guard([status, on_durable] { on_durable(status); }));
   metadata_.adapter_metadata = std::move(metadata);
@@ -288,6 +290,26 @@ void Stream::handle_tick(TimePoint now) {
   if (!device_failure_) log_.retry_damaged_ranges(now);
   log_.get_offloaded_log().handle_tick(now);
   collect_retired_log(now);
+  update_reservation();
+}
+
+Status Stream::reserve_space(const std::string& adapter_metadata) {
+  if (!metadata_.adapter_metadata.empty() && is_configured_witness(metadata_, identity_.name))
+    return {};
+  const Status status = reservation_.request_bytes(
+      adapter_->get_release_unit_bytes(adapter_metadata), log_.get_stored_bytes());
+  if (status) return {};
+  return make_error(status.error().code, "witness {} refuses stream {}: {}", identity_.name,
+                    metadata_.configuration.stream, status.error().message);
+}
+
+void Stream::update_reservation() {
+  uint64_t byte_count = 0;
+  if ((synchronizer_ && synchronizer_->is_running()) || (!log_.is_empty() && is_log_needed())) {
+    byte_count = reservation_.get_bytes();
+    if (byte_count == 0) byte_count = adapter_->get_release_unit_bytes(metadata_.adapter_metadata);
+  }
+  reservation_.set_bytes(byte_count, log_.get_stored_bytes());
 }
 
 void Stream::review_space() {
@@ -386,6 +408,10 @@ std::optional<StreamStatus> Stream::get_status() const {
     status.has_hung_reads = true;
     std::string& reason = status.unprotected_reason;
     reason = read_progress.error().message + (reason.empty() ? "" : "; " + reason);
+  }
+  if (const Status space = reservation_.check_device(); !space && role_ == WitnessRole::kServing) {
+    std::string& reason = status.unprotected_reason;
+    reason += (reason.empty() ? "" : "; ") + space.error().message;
   }
   return status;
 }

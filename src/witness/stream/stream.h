@@ -87,7 +87,9 @@ class Stream final : public AdapterStream {
   void read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
 
  private:
-  StreamContext make_context() { return {shard_, device_, store_, metadata_, log_, *adapter_}; }
+  StreamContext make_context() {
+    return {shard_, device_, store_, metadata_, log_, *adapter_, reservation_};
+  }
   const Configuration& get_newest_configuration() const;
   Status check_current_term(SessionKind kind) const;
   /// Succeeds if this witness is the owner of the slots of `term`, leaving or not.
@@ -136,6 +138,9 @@ class Stream final : public AdapterStream {
   bool is_log_needed() const;
   void collect_retired_log(TimePoint now);
   void report_retired_bytes(uint64_t retired_bytes);
+  /// Fails if the stream is new to this witness, and its device has no room for it.
+  Status reserve_space(const std::string& adapter_metadata);
+  void update_reservation();
 
   ShardContext& shard_;
   Device& device_;
@@ -143,6 +148,7 @@ class Stream final : public AdapterStream {
   MetadataStore store_;
   StreamMetadata& metadata_;
   StreamLog log_;
+  SpaceReservation reservation_{device_};
   std::optional<Error> device_failure_;
   WitnessRole role_ = WitnessRole::kRetired;
   DatabaseKind adapter_kind_;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "witness/adapter.h"
-#include "witness/host/device.h"
+#include "witness/retention/space_reservation.h"
 #include "witness/storage/stream_log.h"
 
 namespace walwitness {
@@ -30,7 +30,12 @@ struct StreamContext {
   StreamMetadata& metadata;
   StreamLog& log;
   StreamAdapter& adapter;
+  const SpaceReservation& reservation;
 
+  /// Returns what the stream counts for in the host cap of the others.
+  uint64_t get_occupied_bytes() const {
+    return log.get_stored_bytes() + reservation.get_unused_bytes();
+  }
   const std::string& get_name() const { return metadata.configuration.stream; }
   Lsn get_commit_lsn() const { return std::min(metadata.commit_lsn, log.get_end_lsn()); }
   bool is_sealed() const { return metadata.promised_term > metadata.configuration.term; }

@@ -126,6 +126,9 @@ void Stream::start_synchronizer(const Synchronize& request, Callback<Synchronize
     return reply(make_error(ErrorCode::kConflict, "stream {}: term={} has end_lsn={}, not {}",
                             request.base.stream, request.term, pending->end_lsn, request.end_lsn));
   }
+  if (const Status status = reserve_space(request.adapter_metadata); !status) {
+    return reply(make_error(status.error()));
+  }
   if (synchronizer_) synchronizer_->cancel(make_term_end_error(request.term));
   const bool has_base_log = is_fencing && request.base.term != Term{};
   const bool drops_commits = has_base_log && request.end_lsn < get_commit_lsn();

@@ -78,7 +78,8 @@ void Synchronizer::copy_next_gap() {
       save_result();
     }));
   }
-  const uint64_t available_bytes = compute_host_cap(context_.device.get_usage(), 0);
+  const uint64_t available_bytes =
+      compute_host_cap(context_.device.get_usage(), context_.reservation.get_unused_bytes());
   if (gap->end_lsn - gap->begin_lsn > available_bytes) {
     return finish(make_error(ErrorCode::kNoSpace,
                              "stream {}: witness {} has available_bytes={} for the log in [{}, {})",
