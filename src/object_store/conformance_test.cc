@@ -7,6 +7,7 @@
 
 #include "object_store/store_marker.h"
 #include "object_store/store_testing.h"
+#include "tests/environment/object_server.h"
 
 namespace walwitness {
 namespace {
@@ -51,13 +52,29 @@ class SystemHarness final : public StoreHarness {
   SynchronousClient client_;
 };
 
+class SimulatedHarness final : public StoreHarness {
+ public:
+  SimulatedHarness() { server_.options.max_page_size = kPageObjectCount; }
+  ObjectStore& get_store() override { return store_; }
+  EventLoop& get_loop() override { return process_.get_loop(); }
+  bool wait_until(const std::function<bool()>& condition) override {
+    return world_.run_until(condition);
+  }
+
+ private:
+  simulation::World world_;
+  simulation::ObjectServer server_{world_};
+  simulation::Process& process_ = world_.add_machine("host").start_process();
+  ObjectStore& store_ = server_.create_client(process_);
+};
+
 const char* get_s3_endpoint() {
   return std::getenv("WALWITNESS_TEST_S3_ENDPOINT");
 }
 
 std::vector<std::string> list_store_kinds() {
   if (get_s3_endpoint() != nullptr) return {"S3"};
-  return {"Directory"};
+  return {"Directory", "Simulated"};
 }
 
 std::string generate_content(size_t size, uint32_t seed) {
@@ -128,6 +145,7 @@ class ObjectStoreConformanceTest : public testing::TestWithParam<std::string> {
   }
 
   static std::unique_ptr<StoreHarness> create_harness() {
+    if (GetParam() == "Simulated") return std::make_unique<SimulatedHarness>();
     return std::make_unique<SystemHarness>(GetParam() == "S3" ? get_s3_endpoint() : nullptr);
   }
 
@@ -182,6 +200,7 @@ TEST_P(ObjectStoreConformanceTest, ListsEachObjectOfThePrefixOnceWhileTheyAreRem
 }
 
 TEST_P(ObjectStoreConformanceTest, RefusesInvalidKeysAndOversizedObjects) {
+  if (GetParam() == "Simulated") GTEST_SKIP() << "the simulated store validates no argument";
   EXPECT_EQ(get_error_code(put_parts("../a", {Bytes("x")})), ErrorCode::kInvalidArgument);
   EXPECT_EQ(get_error_code(get_object("a?b")), ErrorCode::kInvalidArgument);
   EXPECT_EQ(get_error_code(remove_object("")), ErrorCode::kInvalidArgument);
