@@ -38,25 +38,35 @@ constexpr std::array<uint64_t, 256> create_shuffle_controls(bool is_packing) {
 }
 constexpr std::array kPackControls = create_shuffle_controls(true);
 constexpr std::array kUnpackControls = create_shuffle_controls(false);
+constexpr uint64_t kUpperHalfSelector = 0x0808080808080808;
 
-[[gnu::target("sse4.2")]] void shuffle_word(const char* source, uint64_t control, char* target) {
-  _mm_storeu_si64(target, _mm_shuffle_epi8(_mm_loadu_si64(source),
-                                           _mm_cvtsi64_si128(static_cast<int64_t>(control))));
+[[gnu::target("avx512bw,avx512vbmi2")]] Progress pack_512_bit_vectors(std::string_view plain,
+                                                                      char* bitmap, char* nonzero) {
+  Progress progress;
+  for (; progress.plain_bytes + 64 <= plain.size(); progress.plain_bytes += 64) {
+    const __m512i bytes = _mm512_loadu_si512(plain.data() + progress.plain_bytes);
+    const uint64_t bits = _mm512_test_epi8_mask(bytes, bytes);
+    std::memcpy(bitmap + progress.plain_bytes / 8, &bits, sizeof bits);
+    _mm512_storeu_si512(nonzero + progress.nonzero_bytes, _mm512_maskz_compress_epi8(bits, bytes));
+    progress.nonzero_bytes += std::popcount(bits);
+  }
+  return progress;
 }
 
-[[gnu::target("sse4.2")]] Progress pack_vectors(std::string_view plain, char* bitmap,
-                                                char* nonzero) {
-  Progress progress;
+[[gnu::target("sse4.2")]] Progress pack_128_bit_vectors(std::string_view plain, char* bitmap,
+                                                        char* nonzero, Progress progress) {
   for (; progress.plain_bytes + 16 <= plain.size(); progress.plain_bytes += 16) {
-    const char* source = plain.data() + progress.plain_bytes;
-    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(source));
-    const auto bits =
-        static_cast<uint16_t>(~_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_setzero_si128())));
-    std::memcpy(bitmap + progress.plain_bytes / 8, &bits, sizeof bits);
+    const __m128i bytes =
+        _mm_loadu_si128(reinterpret_cast<const __m128i*>(plain.data() + progress.plain_bytes));
+    const uint32_t bits = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_setzero_si128())) ^ 0xffffU;
+    const __m128i packed = _mm_shuffle_epi8(
+        bytes, _mm_set_epi64x(static_cast<int64_t>(kPackControls[bits >> 8U] | kUpperHalfSelector),
+                              static_cast<int64_t>(kPackControls[bits & 0xffU])));
+    std::memcpy(bitmap + progress.plain_bytes / 8, &bits, sizeof(uint16_t));
     char* target = nonzero + progress.nonzero_bytes;
-    shuffle_word(source, kPackControls[bits & 0xffU], target);
-    shuffle_word(source + 8, kPackControls[bits >> 8U], target + std::popcount(bits & 0xffU));
-    progress.nonzero_bytes += std::popcount(uint32_t{bits});
+    _mm_storeu_si64(target, packed);
+    _mm_storeu_si64(target + std::popcount(bits & 0xffU), _mm_unpackhi_epi64(packed, packed));
+    progress.nonzero_bytes += std::popcount(bits);
   }
   return progress;
 }
@@ -67,8 +77,10 @@ constexpr std::array kUnpackControls = create_shuffle_controls(false);
   for (; progress.plain_bytes + 8 <= plain.size() && progress.nonzero_bytes + 8 <= nonzero.size();
        progress.plain_bytes += 8) {
     const uint32_t bits = static_cast<uint8_t>(bitmap[progress.plain_bytes / 8]);
-    shuffle_word(nonzero.data() + progress.nonzero_bytes, kUnpackControls[bits],
-                 plain.data() + progress.plain_bytes);
+    const __m128i word =
+        _mm_shuffle_epi8(_mm_loadu_si64(nonzero.data() + progress.nonzero_bytes),
+                         _mm_cvtsi64_si128(static_cast<int64_t>(kUnpackControls[bits])));
+    _mm_storeu_si64(plain.data() + progress.plain_bytes, word);
     progress.nonzero_bytes += std::popcount(bits);
   }
   return progress;
@@ -81,7 +93,10 @@ size_t suppress_zeros(std::string_view plain, char* target) {
   char* const nonzero = target + get_bitmap_bytes(plain.size());
   Progress progress;
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("sse4.2")) progress = pack_vectors(plain, target, nonzero);
+  if (__builtin_cpu_supports("avx512vbmi2"))
+    progress = pack_512_bit_vectors(plain, target, nonzero);
+  if (__builtin_cpu_supports("sse4.2"))
+    progress = pack_128_bit_vectors(plain, target, nonzero, progress);
 #endif
   for (; progress.plain_bytes < plain.size(); progress.plain_bytes += 8) {
     unsigned bits = 0;
