@@ -387,6 +387,39 @@ TEST_F(RecoveryTest, IgnoresPayloadsThatImitateBatches) {
   EXPECT_EQ(journal->get_statistics().recovery_problem_count, 0);
 }
 
+// Only the manifest's version keeps release 0.3.0 from taking compressed payloads for damage.
+TEST_F(RecoveryTest, UpgradesBothManifestCopiesBeforeTheFirstBatch) {
+  start();
+  append_durably(1, 1000);
+  kill_process();
+  const std::array paths{Manifest::get_path(options.directory, 0),
+                         Manifest::get_path(options.directory, 1)};
+  for (const std::string& path : paths) {
+    // Each record's generation depends on the checksum of the previous header.
+    const std::string content = get_disk().read_file(path);
+    uint64_t generation = load_unaligned<ManifestHeader>(content.data()).generation;
+    for (uint64_t offset = 0; offset < content.size();) {
+      auto header = load_unaligned<ManifestHeader>(&content[offset]);
+      if (header.magic != ManifestHeader::kMagic) break;
+      header.version = 2;
+      header.generation = generation;
+      header.checksum = compute_header_checksum(view_as_bytes(header));
+      get_disk().overwrite_file(path, offset, view_as_bytes(header));
+      generation += header.checksum;
+      offset += header.total_bytes;
+    }
+  }
+  start();
+  lose_power(simulation::PowerLossMode::kDropAll);
+  const ManifestHeader current_header;
+  const std::string_view magic_and_version = view_as_bytes(current_header).substr(4, 8);
+  for (const std::string& path : paths)
+    EXPECT_NE(get_disk().read_file(path).find(magic_and_version), std::string::npos);
+  start();
+  EXPECT_EQ(get_flush_lsn(1), Lsn{1000});
+  EXPECT_TRUE(has_appended_bytes(1));
+}
+
 TEST_F(RecoveryTest, RefusesAnUnknownFormatVersion) {
   start();
   kill_process();

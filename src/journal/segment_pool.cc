@@ -229,6 +229,12 @@ void SegmentPool::add_free_segment(SegmentId segment_id) {
          !is_written(*std::prev(position))) {
     --position;
   }
+  // Otherwise appends would cycle through the whole pool after a backlog, and a device with a write
+  // cache would stay at its sustained rate. The first segments stay in place: their files are open.
+  if (is_written(segment_id) &&
+      std::cmp_greater(position - free_segment_ids_.begin(), get_spare_segment_count())) {
+    position = free_segment_ids_.begin() + static_cast<ptrdiff_t>(get_spare_segment_count());
+  }
   free_segment_ids_.insert(position, segment_id);
 }
 

@@ -55,6 +55,27 @@ TEST_F(SpaceTest, DoesNotCompactASegmentWhileItsLogsAreReleasedOneByOne) {
   EXPECT_EQ(journal->get_statistics().compacted_bytes, 0);
 }
 
+TEST_F(SpaceTest, ReusesFewSegmentsAfterABacklog) {
+  options.capacity_bytes = 16 * kMiB;
+  options.spare_bytes = 0;
+  start();
+  append_durably(1, 8 * kMiB);
+  release_all(1);
+  world.run_for(3s);
+  std::map<std::string, std::string> old_contents;
+  for (const std::string& path : get_disk().list_files())
+    old_contents[path] = get_disk().read_file(path);
+  ASSERT_GE(old_contents.size(), 128);
+  for (int index = 0; index < 500; ++index) {
+    append_durably(1, 16'000);
+    release_all(1);
+  }
+  EXPECT_LE(std::ranges::count_if(
+                old_contents,
+                [&](const auto& file) { return get_disk().read_file(file.first) != file.second; }),
+            16);
+}
+
 TEST_F(SpaceTest, CompletesControlMutationsOnAFullDevice) {
   start();
   append_durably(2, 1000);
