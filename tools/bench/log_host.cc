@@ -169,7 +169,9 @@ Status LogHost::wait_for_sessions(std::span<Configuration* const> configurations
   return wait_until(kRequestTimeout, [&]() -> Status {
     ASSIGN_OR_RETURN(const HostStatus status, fetch_status());
     std::set<std::string_view> connected_streams;
+    std::map<std::string_view, std::string_view> reasons;
     for (const StreamStatus& stream : status.streams) {
+      reasons[stream.stream] = stream.unprotected_reason;
       if (stream.is_primary_connected &&
           std::ranges::all_of(stream.slots, &SlotStatus::is_connected)) {
         connected_streams.insert(stream.stream);
@@ -177,8 +179,8 @@ Status LogHost::wait_for_sessions(std::span<Configuration* const> configurations
     }
     for (const Configuration* configuration : configurations) {
       if (connected_streams.contains(configuration->stream)) continue;
-      return make_error(ErrorCode::kUnavailable, "a node of stream {} is not connected",
-                        configuration->stream);
+      return make_error(ErrorCode::kUnavailable, "a node of stream {} is not connected: {}",
+                        configuration->stream, reasons[configuration->stream]);
     }
     return {};
   });
