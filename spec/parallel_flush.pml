@@ -19,6 +19,9 @@
 #ifndef REMOVAL
 #define REMOVAL 0
 #endif
+#ifndef TRUST_DISK
+#define TRUST_DISK 0
+#endif
 #ifndef PATRONI
 #define PATRONI 0
 #endif
@@ -27,8 +30,8 @@
 #endif
 
 /* Safeguards. */
-#define TAIL_COMPARISON 1
-#define FIRST_DIFFERENCE 2
+#define WRITE_BACK 1
+#define BACKUP_BEFORE_SEND 2
 #define WHOLE_LOG 3
 #define REJOIN_COMPARISON 4
 #define SAME_POSTMASTER 5
@@ -36,19 +39,14 @@
 #define COMMITTED_FORWARDING 7
 #define CONFIRMED_MINIMUM 8
 #define WITNESS_ONLY 9
-#define RECORD_BOUNDARY 10
-#define INSERTION_CHECK 11
-#define REPLACEMENT_CHECK 12
-#define COMMITTED_FLUSH_REPORT 13
-#define PATRONI_EXCLUSION 14
-#define GENERATION_ORDER 15
-#define GENERATION_HOLD 16
-#define GENERATION_AFTER_LOG 17
-#define TAIL_DISCARD 18
-#define COMMITTED_BARRIER 19
-#define LAYOUT_CHECK 20
-#define UNVERIFIED_CANDIDATE 21
-#define SINGLE_SOURCE 22
+#define INSERTION_CHECK 10
+#define REPLACEMENT_CHECK 11
+#define PATRONI_EXCLUSION 12
+#define LAYOUT_CHECK 13
+#define SEAL_FLUSH 14
+#define ALL_WITNESSES 15
+#define COMPLETION_PREFIX 16
+#define REPLACED_LOG_DISCARD 17
 
 /* Indexes of `logs`. The witnesses come first. */
 #define PRIMARY 2
@@ -63,16 +61,11 @@ typedef Log {
 }
 
 typedef Witness {
-  /* The log below it is durable on the primary too. A restart of the process can forget it. */
+  /* The primary has flushed the log below it too. A restart of the process can forget it. */
   byte commit_lsn;
-  /* Durable: the primary's generation, once the witness has its first record. */
-  byte generation;
   bool is_connected;
-  /* While connected: the log below it equals the primary's. */
-  byte verified_lsn;
-  /* What the primary was told: the position that releases commits, and that of the slot. */
-  byte write_report;
-  byte flush_report;
+  /* What the primary was told. It releases commits. */
+  byte report_lsn;
   bool is_sealed
 }
 
@@ -81,13 +74,14 @@ Witness witnesses[2];
 
 /* The primary. Its buffers hold the records from its flush_lsn to insert_lsn. */
 byte insert_lsn;
-/* 1 more than the LSN at which its last crash recovery ended, or 0. */
-byte current_generation;
+/* The memory that outlives a crash of a backend has the records below it. */
+byte backup_lsn;
 byte crash_count;
 bool has_postmaster_restarted, has_old_disk, is_primary_sealed;
-
-/* The standby may hold log that the stream abandons, and refuses reads. */
-bool is_standby_unverified;
+/* The postmaster has stopped, and only the data directory is left. */
+bool is_stopped;
+/* The end of the log that the last postmaster of the term has left. */
+byte surviving_lsn = MAX_LSN;
 
 /* The removal of witness 0. */
 bool is_leaving, is_dropped;
@@ -96,9 +90,7 @@ byte barrier_lsn;
 /* The running attempt. The next term's log is that of `reference`, up to end_lsn. */
 byte reference = NO_NODE;
 byte end_lsn;
-bool keeps_primary;
-/* The standby is known to have no log that the reference lacks. */
-bool is_standby_usable;
+bool is_forced;
 bool is_activated;
 
 /* What clients were told. No protocol step reads it. */
@@ -126,197 +118,149 @@ hidden byte rejoined_log_is_shared, witness_can_resume, scenario_is_unreachable;
   (WITNESS.is_connected && !WITNESS.is_sealed && !is_primary_sealed && IS_COUNTED(index))
 #define SENDS_EARLY \
   ((!PATRONI || !HAS(PATRONI_EXCLUSION)) && (!UNKNOWN_LAYOUT || !HAS(LAYOUT_CHECK)))
-#define MAY_REPORT (WITNESS.generation == current_generation || !HAS(GENERATION_HOLD))
+#define EARLY_END_LSN (HAS(BACKUP_BEFORE_SEND) -> backup_lsn : insert_lsn)
 
-inline truncate_log(log, new_end_lsn) {
-  log.flush_lsn = MIN(log.flush_lsn, new_end_lsn);
-  for (lsn : 0 .. MAX_LSN - 1) {
-    log.records[lsn] = (lsn < log.flush_lsn -> log.records[lsn] : 0)
-  }
-  skip
+inline append_record(log, value) {
+  log.records[log.flush_lsn] = value;
+  log.flush_lsn++
 }
 
-/* Keeps an equal record, and otherwise replaces the log from `position` on. */
-inline store_record(position, value) {
-  if
-  :: position < LOG.flush_lsn && LOG.records[position] == value -> skip
-  :: else -> truncate_log(LOG, position); LOG.records[position] = value; LOG.flush_lsn++
-  fi
-}
-
-inline report_positions() {
-  if
-  :: MAY_REPORT ->
-     WITNESS.write_report = MAX(WITNESS.write_report, WITNESS.verified_lsn);
-     WITNESS.flush_report =
-       MAX(WITNESS.flush_report,
-           (HAS(COMMITTED_FLUSH_REPORT) -> WITNESS.commit_lsn : WITNESS.verified_lsn))
-  :: else
-  fi
-}
-
-#define RECEIVE_RECORD(condition, record) \
-  d_step { \
-    IS_STREAMING && (condition) -> \
-    store_record(WITNESS.verified_lsn, record); WITNESS.verified_lsn++; report_positions() \
-  }
-
-/* A crash ends the connections, and the primary forgets all reports but those in its slots. */
-inline recover_primary(new_end_lsn) {
+/* A crash ends the connections, and loses the buffers. */
+inline lose_memory(new_end_lsn) {
   FLUSH_LSN = new_end_lsn;
-  truncate_log(logs[PRIMARY], new_end_lsn);
-  current_generation = new_end_lsn + 1;
-  crash_count++;
-  /* The checkpoint at the end of recovery is flushed before any connection. */
-  logs[PRIMARY].records[FLUSH_LSN] = 1 + crash_count;
-  FLUSH_LSN++;
+  for (lsn : 0 .. MAX_LSN - 1) {
+    logs[PRIMARY].records[lsn] = (lsn < FLUSH_LSN -> logs[PRIMARY].records[lsn] : 0)
+  }
   insert_lsn = FLUSH_LSN;
+  backup_lsn = 0;
+  crash_count++;
   for (other : 0 .. 1) {
     witnesses[other].is_connected = false;
-    witnesses[other].verified_lsn = 0;
-    witnesses[other].write_report = 0
+    witnesses[other].report_lsn = 0
   }
   skip
 }
 
 /* Recovery finds the flushed log, and any further records that the server had written. */
 #define CAN_RECOVER_AT(position) \
-  (crash_count < MAX_CRASH_COUNT && position < MAX_LSN && position <= insert_lsn)
+  (crash_count < MAX_CRASH_COUNT && position <= insert_lsn && !is_stopped)
+/* The postmaster writes the backup into pg_wal before it starts the recovery. */
 #define CRASH_BACKEND(position) \
-  d_step { CAN_RECOVER_AT(position) && position >= FLUSH_LSN -> recover_primary(position) }
-/* It ends an attempt that relies on the primary, whose incarnation has changed. */
-#define RESTART_POSTMASTER(position) \
+  d_step { \
+    CAN_RECOVER_AT(position) && position >= FLUSH_LSN && \
+    (position >= backup_lsn || !HAS(WRITE_BACK)) -> lose_memory(position) \
+  }
+/* A power loss, or a write-back that fails. It ends an attempt that relies on the primary. */
+#define STOP_POSTMASTER(position) \
   d_step { \
     CAN_RECOVER_AT(position) && (OLD_DISK || position >= FLUSH_LSN) && reference != PRIMARY -> \
     has_old_disk = has_old_disk || position < FLUSH_LSN; \
-    has_postmaster_restarted = true; \
-    recover_primary(position) \
+    surviving_lsn = MIN(surviving_lsn, position); \
+    has_postmaster_restarted = true; is_stopped = true; \
+    lose_memory(position) \
+  }
+/* The agent, or a rejoin, continues the WAL of a stopped server with a witness's. */
+#define COMPLETE_WAL(index) \
+  d_step { \
+    is_stopped && FLUSH_LSN < logs[index].flush_lsn && \
+    (AGREES_BELOW(logs[PRIMARY], logs[index], FLUSH_LSN) || !HAS(COMPLETION_PREFIX)) -> \
+    append_record(logs[PRIMARY], logs[index].records[FLUSH_LSN]); insert_lsn++ \
   }
 
 proctype run_primary() provided (!is_activated) {
   do
   :: d_step {
-       insert_lsn < MAX_LSN -> logs[PRIMARY].records[insert_lsn] = 1 + crash_count; insert_lsn++
+       insert_lsn < MAX_LSN && !is_stopped ->
+       logs[PRIMARY].records[insert_lsn] = 1 + crash_count; insert_lsn++
      }
   :: d_step { FLUSH_LSN < insert_lsn -> FLUSH_LSN++ }
+  :: d_step { SENDS_EARLY && backup_lsn < insert_lsn -> backup_lsn = insert_lsn }
   :: CRASH_BACKEND(0) :: CRASH_BACKEND(1) :: CRASH_BACKEND(2) :: CRASH_BACKEND(3)
-  :: RESTART_POSTMASTER(0) :: RESTART_POSTMASTER(1) :: RESTART_POSTMASTER(2)
-  :: RESTART_POSTMASTER(3)
-  :: d_step { !is_primary_sealed -> is_primary_sealed = true }
+  :: STOP_POSTMASTER(0) :: STOP_POSTMASTER(1) :: STOP_POSTMASTER(2) :: STOP_POSTMASTER(3)
+  :: COMPLETE_WAL(0) :: COMPLETE_WAL(1)
+  :: d_step { is_stopped -> is_stopped = false }
+  /* A seal ends the WAL senders, and then flushes a record of its own. */
+  :: d_step {
+       !is_primary_sealed && !is_stopped ->
+       is_primary_sealed = true; FLUSH_LSN = (HAS(SEAL_FLUSH) -> insert_lsn : FLUSH_LSN)
+     }
   /* A client that is no witness streams from the buffers. */
   :: d_step {
        !HAS(WITNESS_ONLY) && STANDBY_LSN < insert_lsn ->
-       logs[STANDBY].records[STANDBY_LSN] =
-         logs[PRIMARY].records[STANDBY_LSN];
-       STANDBY_LSN++
+       append_record(logs[STANDBY], logs[PRIMARY].records[STANDBY_LSN])
      }
+  /* So does a removal. */
   :: d_step {
        REMOVAL && !is_leaving && !has_postmaster_restarted && !is_primary_sealed ->
-       is_leaving = true; barrier_lsn = FLUSH_LSN
+       is_leaving = true; FLUSH_LSN = insert_lsn; barrier_lsn = FLUSH_LSN
      }
   :: d_step {
        is_leaving && !is_dropped && !witnesses[1].is_sealed && !is_primary_sealed &&
-       barrier_lsn <= (HAS(COMMITTED_BARRIER) -> witnesses[1].commit_lsn : logs[1].flush_lsn) ->
-       is_dropped = true
+       barrier_lsn <= logs[1].flush_lsn -> is_dropped = true
      }
   od
 }
 
 proctype run_witness(byte index) provided (!is_activated) {
   do
-  /* The witness asks for the log from the highest position that it knows to be committed. */
+  /* The server refuses a start above its flush position, so the witness waits for that. */
   :: d_step {
        !WITNESS.is_connected && !WITNESS.is_sealed && !is_primary_sealed && IS_COUNTED(index) &&
-       (!has_postmaster_restarted || !HAS(SAME_POSTMASTER)) ->
-       WITNESS.is_connected = true;
-       WITNESS.commit_lsn = MAX(WITNESS.commit_lsn, WITNESS.flush_report);
-       WITNESS.verified_lsn =
-         (HAS(TAIL_COMPARISON) -> WITNESS.commit_lsn : MIN(LOG.flush_lsn, FLUSH_LSN));
-       /* The server refuses a start above its flush position. */
-       REQUIRE(witness_can_resume, has_old_disk || WITNESS.verified_lsn <= FLUSH_LSN);
-       if
-       :: !HAS(FIRST_DIFFERENCE) -> truncate_log(LOG, WITNESS.commit_lsn)
-       :: else
-       fi
+       !is_stopped && (!has_postmaster_restarted || !HAS(SAME_POSTMASTER)) ->
+       REQUIRE(witness_can_resume, LOG.flush_lsn <= insert_lsn &&
+               AGREES_BELOW(LOG, logs[PRIMARY], LOG.flush_lsn));
+       WITNESS.is_connected = LOG.flush_lsn <= FLUSH_LSN
      }
   /* Its process restarts with the same incarnation. */
+  :: d_step { WITNESS.commit_lsn > 0 -> WITNESS.is_connected = false; WITNESS.commit_lsn = 0 }
   :: d_step {
-       WITNESS.commit_lsn > 0 && reference == NO_NODE ->
-       WITNESS.is_connected = false; WITNESS.verified_lsn = 0; WITNESS.commit_lsn = 0
+       IS_STREAMING &&
+       (LOG.flush_lsn < FLUSH_LSN || SENDS_EARLY && LOG.flush_lsn < EARLY_END_LSN) ->
+       append_record(LOG, logs[PRIMARY].records[LOG.flush_lsn])
      }
-  :: RECEIVE_RECORD(
-       WITNESS.verified_lsn < (SENDS_EARLY && !UNKNOWN_LAYOUT -> insert_lsn : FLUSH_LSN),
-       logs[PRIMARY].records[WITNESS.verified_lsn])
   /* The sender reads a record that is not copied yet, a page that was replaced, or other memory. */
-  :: RECEIVE_RECORD(
-       SENDS_EARLY &&
-       (!HAS(INSERTION_CHECK) && WITNESS.verified_lsn == insert_lsn && insert_lsn < MAX_LSN ||
-        !HAS(REPLACEMENT_CHECK) && WITNESS.verified_lsn < FLUSH_LSN ||
-        UNKNOWN_LAYOUT && WITNESS.verified_lsn < insert_lsn), GARBAGE)
   :: d_step {
-       IS_STREAMING && WITNESS.generation != current_generation &&
-       (WITNESS.verified_lsn >= current_generation || !HAS(GENERATION_AFTER_LOG)) ->
-       WITNESS.generation = current_generation; report_positions()
+       IS_STREAMING && SENDS_EARLY &&
+       (!HAS(INSERTION_CHECK) && LOG.flush_lsn == insert_lsn && insert_lsn < MAX_LSN ||
+        !HAS(REPLACEMENT_CHECK) && LOG.flush_lsn < FLUSH_LSN ||
+        UNKNOWN_LAYOUT && LOG.flush_lsn < insert_lsn) -> append_record(LOG, GARBAGE)
      }
-  /* A message has the primary's flush position, which can lie inside the next record. */
+  :: d_step { IS_STREAMING && WITNESS.report_lsn < LOG.flush_lsn -> WITNESS.report_lsn++ }
+  /* A message has the primary's flush position. */
   :: d_step {
-       IS_STREAMING && MAY_REPORT && WITNESS.commit_lsn < WITNESS.verified_lsn &&
-       WITNESS.commit_lsn < FLUSH_LSN + !HAS(RECORD_BOUNDARY) ->
-       WITNESS.commit_lsn++; report_positions()
+       IS_STREAMING && WITNESS.commit_lsn < MIN(LOG.flush_lsn, FLUSH_LSN) -> WITNESS.commit_lsn++
      }
   /* The primary acknowledges a commit, perhaps long after the witness's report. */
   :: d_step {
-       !is_primary_sealed && IS_COUNTED(index) && acknowledged.flush_lsn < FLUSH_LSN &&
-       acknowledged.flush_lsn < WITNESS.write_report ->
-       REQUIRE(log_is_unique, AGREES_BELOW(acknowledged, logs[PRIMARY], acknowledged.flush_lsn));
-       acknowledged.records[acknowledged.flush_lsn] = logs[PRIMARY].records[acknowledged.flush_lsn];
-       acknowledged.flush_lsn++;
+       !is_primary_sealed && IS_COUNTED(index) && acknowledged.flush_lsn < WITNESS.report_lsn &&
+       (acknowledged.flush_lsn < FLUSH_LSN || !HAS(CONFIRMED_MINIMUM)) ->
+       REQUIRE(confirmed_log_is_durable, acknowledged.flush_lsn < FLUSH_LSN);
+       append_record(acknowledged, logs[PRIMARY].records[acknowledged.flush_lsn]);
 #ifdef CHECK_REACHABILITY
        REQUIRE(scenario_is_unreachable, crash_count == 0 || acknowledged.flush_lsn < MAX_LSN);
 #endif
      }
-  /* The module relies on its confirmed position, as for the transaction IDs that it shows. */
+  /* A sealed witness serves its whole log, because every next term without an override has it. */
   :: d_step {
-       WITNESS.is_connected ->
-       REQUIRE(confirmed_log_is_durable, has_old_disk || FLUSH_LSN >=
-               (HAS(CONFIRMED_MINIMUM) -> WITNESS.flush_report : WITNESS.write_report))
-     }
-  :: d_step {
-       IS_LISTED(index) && !is_standby_unverified &&
-       STANDBY_LSN < (HAS(COMMITTED_FORWARDING) -> WITNESS.commit_lsn : LOG.flush_lsn) ->
-       logs[STANDBY].records[STANDBY_LSN] = LOG.records[STANDBY_LSN];
-       STANDBY_LSN++
+       IS_LISTED(index) && STANDBY_LSN <
+       (WITNESS.is_sealed || !HAS(COMMITTED_FORWARDING) -> LOG.flush_lsn : WITNESS.commit_lsn) ->
+       REQUIRE(confirmed_log_is_durable,
+               WITNESS.is_sealed || has_old_disk || STANDBY_LSN < FLUSH_LSN);
+       append_record(logs[STANDBY], LOG.records[STANDBY_LSN])
      }
   :: d_step { !WITNESS.is_sealed && IS_LISTED(index) -> WITNESS.is_sealed = true }
-  /* As the next term's witness, it compares its log above commit_lsn with the reference's. */
-  :: d_step {
-       reference != NO_NODE && reference != index && WITNESS.is_sealed &&
-       (LOG.flush_lsn != end_lsn || !AGREES_BELOW(LOG, logs[reference], end_lsn)) ->
-       other = WITNESS.commit_lsn;
-       do
-       :: other < MIN(LOG.flush_lsn, end_lsn) &&
-          LOG.records[other] == logs[reference].records[other] -> other++
-       :: else -> break
-       od;
-       if
-       :: other < LOG.flush_lsn -> truncate_log(LOG, other)
-       :: other == LOG.flush_lsn && other < end_lsn ->
-          store_record(other, logs[reference].records[other])
-       :: else
-       fi
-     }
   od
 }
 
 #define HAS_ALL_WITNESSES \
   ((!IS_LISTED(0) || witnesses[0].is_sealed) && (!IS_LISTED(1) || witnesses[1].is_sealed))
-#define RANK(index) \
-  (!IS_LISTED(index) -> 0 : \
-   1 + logs[index].flush_lsn + (HAS(GENERATION_ORDER) -> 8 * witnesses[index].generation : 0))
+#define RANK(index) (IS_LISTED(index) -> 1 + logs[index].flush_lsn : 0)
 #define IS_BEST(index) (RANK(index) > 0 && RANK(index) >= RANK(1 - index))
-#define IS_PREFIX_OF_PRIMARY(index) \
-  (logs[index].flush_lsn <= FLUSH_LSN && \
-   AGREES_BELOW(logs[index], logs[PRIMARY], logs[index].flush_lsn))
+/* The seal compares only the last record of the witness's log. */
+#define ENDS_IN_PRIMARY(index) \
+  (!IS_LISTED(index) || !witnesses[index].is_sealed || logs[index].flush_lsn == 0 || \
+   logs[index].flush_lsn <= FLUSH_LSN && logs[index].records[logs[index].flush_lsn - 1] == \
+                                         logs[PRIMARY].records[logs[index].flush_lsn - 1])
 
 #define START_PROMOTION(index) \
   d_step { \
@@ -326,71 +270,53 @@ proctype run_witness(byte index) provided (!is_activated) {
   }
 
 #define IS_PRIMARY_COMPLETE \
-  (!has_postmaster_restarted || HAS_ALL_WITNESSES && \
-   (!HAS(RESTARTED_PREFIX) || IS_BEST(0) && IS_PREFIX_OF_PRIMARY(0) || \
-    IS_BEST(1) && IS_PREFIX_OF_PRIMARY(1)))
+  (!has_postmaster_restarted || (HAS_ALL_WITNESSES || !HAS(ALL_WITNESSES)) && \
+   (!HAS(RESTARTED_PREFIX) || ENDS_IN_PRIMARY(0) && ENDS_IN_PRIMARY(1)))
 
-#define SOURCE_LSN(index) \
-  (HAS(SINGLE_SOURCE) -> witnesses[index].commit_lsn : logs[index].flush_lsn)
-#define COPY_TO_CANDIDATE(index, bound) \
-  d_step { \
-    is_standby_usable && STANDBY_LSN < MIN(end_lsn, bound) -> \
-    is_standby_unverified = HAS(UNVERIFIED_CANDIDATE); \
-    logs[STANDBY].records[STANDBY_LSN] = logs[index].records[STANDBY_LSN]; \
-    STANDBY_LSN++ \
-  }
-
-/* What a witness keeps when it learns of a term for which it was not synchronized. */
+/* What a witness keeps as a source when it learns of the next term. After an override, the term
+ * records a position up to which the restarted primary's log is the earlier one. */
 #define KEPT_LSN(index) \
-  MIN(end_lsn, (HAS(TAIL_DISCARD) -> witnesses[index].commit_lsn : logs[index].flush_lsn))
+  MIN(MIN(end_lsn, logs[index].flush_lsn), \
+      (is_forced && HAS(REPLACED_LOG_DISCARD) -> surviving_lsn : MAX_LSN))
 /* A primary that is not sealed can still act on the reports that it has. */
 #define PENDING_LSN(index) \
-  (is_primary_sealed || !IS_COUNTED(index) -> 0 : MIN(insert_lsn, witnesses[index].write_report))
+  (is_primary_sealed || !IS_COUNTED(index) -> 0 : MIN(insert_lsn, witnesses[index].report_lsn))
 /* pg_rewind assumes that the former primary's log is the stream's up to the fork. A rejoin first
- * compares the two from the reference's commit_lsn, and otherwise takes a base backup. */
+ * compares the last record below that, and otherwise takes a base backup. */
 #define FORK_LSN MIN(FLUSH_LSN, end_lsn)
-#define IS_REWOUND (PATRONI || !HAS(REJOIN_COMPARISON) || other == FORK_LSN)
+#define IS_REWOUND \
+  (PATRONI || !HAS(REJOIN_COMPARISON) || FORK_LSN == 0 || \
+   logs[PRIMARY].records[FORK_LSN - 1] == logs[reference].records[FORK_LSN - 1])
 
 proctype run_controller() provided (!is_activated) {
   do
   :: START_PROMOTION(0) :: START_PROMOTION(1)
+  /* The primary stays, or hands its log over in a switchover without the witnesses. */
   :: d_step {
-       reference == NO_NODE && is_primary_sealed && IS_PRIMARY_COMPLETE ->
-       reference = PRIMARY; end_lsn = FLUSH_LSN; keeps_primary = true
-     }
-  /* A switchover without the witnesses. */
-  :: d_step {
-       reference == NO_NODE && is_primary_sealed && !has_postmaster_restarted ->
+       reference == NO_NODE && is_primary_sealed && !is_stopped && IS_PRIMARY_COMPLETE ->
        reference = PRIMARY; end_lsn = FLUSH_LSN
      }
+  /* An operator declares, correctly, that the disk of a restarted primary is current. */
   :: d_step {
-       reference != NO_NODE && !keeps_primary && !is_standby_usable &&
-       (!is_standby_unverified || SURVIVES(logs[STANDBY], STANDBY_LSN)) ->
-       is_standby_usable = true
+       TRUST_DISK && reference == NO_NODE && is_primary_sealed && !is_stopped && !has_old_disk &&
+       has_postmaster_restarted ->
+       reference = PRIMARY; end_lsn = FLUSH_LSN; is_forced = true
      }
-  :: COPY_TO_CANDIDATE(reference, end_lsn)
-  :: COPY_TO_CANDIDATE(0, SOURCE_LSN(0)) :: COPY_TO_CANDIDATE(1, SOURCE_LSN(1))
   /* The attempt fails. */
   :: d_step {
        reference != NO_NODE ->
-       reference = NO_NODE; end_lsn = 0; keeps_primary = false; is_standby_usable = false
+       reference = NO_NODE; end_lsn = 0; is_forced = false
      }
   :: d_step {
-       keeps_primary || is_standby_usable && STANDBY_LSN >= end_lsn ->
+       reference == PRIMARY || reference != NO_NODE && STANDBY_LSN >= end_lsn ->
        is_activated = true;
        REQUIRE(commits_survive, SURVIVES(acknowledged, acknowledged.flush_lsn) &&
                SURVIVES(logs[PRIMARY], PENDING_LSN(0)) && SURVIVES(logs[PRIMARY], PENDING_LSN(1)));
-       REQUIRE(replica_shows_commits,
-               keeps_primary && is_standby_unverified || SURVIVES(logs[STANDBY], STANDBY_LSN));
+       /* After an override, controllers verify each standby. */
+       REQUIRE(replica_shows_commits, is_forced || SURVIVES(logs[STANDBY], STANDBY_LSN));
        REQUIRE(log_is_unique, SURVIVES(logs[0], KEPT_LSN(0)) && SURVIVES(logs[1], KEPT_LSN(1)));
-       other = (reference == PRIMARY -> FORK_LSN : MIN(FORK_LSN, witnesses[reference].commit_lsn));
-       do
-       :: other < FORK_LSN && logs[PRIMARY].records[other] == logs[reference].records[other] ->
-          other++
-       :: else -> break
-       od;
        REQUIRE(rejoined_log_is_shared,
-               has_old_disk || !IS_REWOUND || SURVIVES(logs[PRIMARY], FORK_LSN))
+               PATRONI && has_old_disk || !IS_REWOUND || SURVIVES(logs[PRIMARY], FORK_LSN))
      }
   od
 }
