@@ -96,6 +96,14 @@ class PostgresStreamAdapter final : public StreamAdapter {
     return metadata ? metadata->segment_bytes : 0;
   }
   bool is_durable_log_committed() const override { return true; }
+  Lsn find_committed_lsn(Lsn end_lsn) const override {
+    if (!stream_.get_configuration().has_parallel_flush) return end_lsn;
+    return link_ ? link_->find_committed_lsn(end_lsn) : Lsn{};
+  }
+  std::string get_parallel_flush_problem() const override {
+    if (!stream_.get_configuration().has_parallel_flush) return "";
+    return link_ ? link_->get_parallel_flush_problem() : "the primary is not connected";
+  }
   uint64_t get_unverified_bytes() const override { return slot_ownership_.get_unverified_bytes(); }
 
   PendingRestart get_primary_restart() const override {

@@ -16,6 +16,8 @@ inline constexpr size_t kWalHeaderBytes = 25;
 struct WalData {
   Lsn begin_lsn;
   Bytes data;
+  /// The sender's flush position. With the parallel flush it can be below the data.
+  Lsn server_end_lsn;
 };
 
 struct Keepalive {

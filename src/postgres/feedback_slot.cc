@@ -97,7 +97,7 @@ void FeedbackSlot::write_slot(bool is_lower) {
   connection_ = std::make_unique<ReplicationConnection>(stream.get_loop(), replication_options_);
   connection_->start_copy(
       fmt::format("START_REPLICATION SLOT {} {}", kFeedbackSlotName,
-                  format_lsn(stream.get_flush_lsn())),
+                  format_lsn(stream.get_commit_lsn())),
       {.on_started =
            [this, is_lower] {
              if (is_lower) connection_->send_copy_data(encode_feedback({}));

@@ -95,6 +95,14 @@ inline constexpr char kCopyExchangeComment[] = "/* COPY BOTH */";
 /// The statement returns after at most this long.
 inline constexpr int kMaxTermExchangeMs = 1000;
 
+/// A witness asks for WAL before its flush with this start-up option, set to kParallelFlushActive.
+/// Before each CopyBothResponse, the module reports a parameter of the same name: that value, or
+/// why it sends only flushed WAL. The end of the log in each XLogData is the flush position.
+inline constexpr char kParallelFlushSetting[] = "walwitness_sender.parallel_flush";
+inline constexpr char kParallelFlushActive[] = "on";
+/// How far the module sends beyond the flush position.
+inline constexpr uint64_t kMaxUnflushedBytes = 1 << 20;
+
 /// After `SET <this> = '<WAL file> <end offset> <size>'`, SHOW returns those bytes in hexadecimal.
 inline constexpr char kWalRangeSetting[] = "walwitness.wal_range";
 inline constexpr int kMaxWalRangeBytes = 1 << 20;

@@ -39,7 +39,8 @@ struct ServerSession {
   /// The server's IP address.
   std::string server_address;
   /// The values of `server_version` and `in_hot_standby`. Empty if the server reported none.
-  std::map<std::string, std::string> parameters = {{"server_version", ""}, {"in_hot_standby", ""}};
+  std::map<std::string, std::string> parameters = {
+      {"server_version", ""}, {"in_hot_standby", ""}, {"walwitness_sender.parallel_flush", ""}};
 };
 
 /// A libpq connection that never blocks its loop. Commands run in order, and can be queued before

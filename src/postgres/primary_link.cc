@@ -1,6 +1,7 @@
 #include "postgres/primary_link.h"
 
 #include "base/logging.h"
+#include "postgres/module_protocol.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -42,6 +43,10 @@ PqOptions PrimaryLink::make_options(ConnectionPurpose purpose) const {
 PqOptions PrimaryLink::make_receiver_options() const {
   PqOptions options = make_options(ConnectionPurpose::kReadLog);
   options.parameters["application_name"] = cluster_.get_own_name();
+  if (cluster_.get_stream().get_configuration().has_parallel_flush) {
+    options.parameters["options"] +=
+        fmt::format(" -c {}={}", kParallelFlushSetting, kParallelFlushActive);
+  }
   return options;
 }
 
@@ -90,10 +95,7 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   if (!monitor_) {
     monitor_ = std::make_unique<PrimaryMonitor>(cluster_, monitor_options_,
                                                 make_options(ConnectionPurpose::kCheckIncarnation),
-                                                *probe_, [this] {
-                                                  if (receiver_->is_throttled())
-                                                    receiver_->record_liveness();
-                                                });
+                                                *probe_, [this] { handle_monitor_answer(); });
   }
   if (!feedback_slot_) {
     feedback_slot_.emplace(cluster_, monitor_options_, make_options(ConnectionPurpose::kReadLog));
@@ -103,6 +105,20 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
   monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),
                         receiver_->is_throttled() || receiver_->is_withholding());
+}
+
+void PrimaryLink::handle_monitor_answer() {
+  if (receiver_->is_throttled()) receiver_->record_liveness(cluster_.get_primary_flush_lsn());
+}
+
+Lsn PrimaryLink::find_committed_lsn(Lsn end_lsn) const {
+  return receiver_ && receiver_->is_acknowledging() ? receiver_->find_committed_lsn(end_lsn)
+                                                    : Lsn{};
+}
+
+std::string PrimaryLink::get_parallel_flush_problem() const {
+  if (!receiver_ || !receiver_->is_acknowledging()) return "the primary is not connected";
+  return receiver_->get_parallel_flush_problem();
 }
 
 void PrimaryLink::handle_slots_change() {

@@ -19,12 +19,16 @@ class PrimaryLink {
   /// See StreamAdapter::get_unprotected_reason.
   std::string get_unprotected_reason() const;
   PendingRestart get_primary_restart() const;
+  /// See WalReceiver.
+  Lsn find_committed_lsn(Lsn end_lsn) const;
+  std::string get_parallel_flush_problem() const;
 
  private:
   PqOptions make_options(ConnectionPurpose purpose) const;
   PqOptions make_receiver_options() const;
   void start_receiver();
   void handle_receiver_end(const Error& error);
+  void handle_monitor_answer();
 
   ClusterView& cluster_;
   const std::string& password_file_;

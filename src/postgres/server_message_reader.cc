@@ -26,7 +26,7 @@ bool ServerMessageReader::fill_message(size_t size) {
 }
 
 WalData ServerMessageReader::take_wal() {
-  WalData wal{wal_lsn_};
+  WalData wal{.begin_lsn = wal_lsn_, .server_end_lsn = server_end_lsn_};
   if (input_.size() <= remaining_wal_bytes_) {
     wal.data = std::exchange(input_, {});
   } else {
@@ -51,6 +51,7 @@ Result<std::optional<ServerMessageReader::Item>> ServerMessageReader::take_item(
     FieldReader header(std::string_view(message_).substr(kFrameBytes));
     if (header.read_integer<uint8_t>() == 'w') {
       wal_lsn_.value = header.read_integer<uint64_t>();
+      server_end_lsn_.value = header.read_integer<uint64_t>();
       remaining_wal_bytes_ = message_bytes - kFrameBytes - kWalHeaderBytes;
       is_message_complete_ = true;
       return take_wal();

@@ -38,6 +38,7 @@ class ServerMessageReader {
   std::string message_;
   bool is_message_complete_ = false;
   Lsn wal_lsn_;
+  Lsn server_end_lsn_;
   size_t remaining_wal_bytes_ = 0;
 };
 

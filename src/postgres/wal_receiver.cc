@@ -50,13 +50,20 @@ Status WalReceiver::check_identity(const NodeIdentity& identity) const {
     return check_node_log(identity, identity.metadata, stream_.get_flush_lsn());
   }
   RETURN_IF_ERROR(cluster_.get_metadata());
-  return check_node_log(identity, *cluster_.get_metadata(), stream_.get_flush_lsn());
+  Status status = check_node_log(identity, *cluster_.get_metadata(), stream_.get_flush_lsn());
+  // The primary may be about to flush what it has sent on the previous connection.
+  if (!status && status.error().code == ErrorCode::kLogNotRetained &&
+      configuration.has_parallel_flush) {
+    status.error().code = ErrorCode::kUnavailable;
+  }
+  return status;
 }
 
 void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
   if (!identity) return end_session(identity.error());
   if (const Status status = check_identity(*identity); !status) return end_session(status.error());
   metadata_ = std::move(identity->metadata);
+  record_primary_flush(identity->flush_lsn);
   overlap_ = std::make_unique<OverlapCheck>(stream_, metadata_, [this] { start_download(); });
 }
 
@@ -71,7 +78,11 @@ void WalReceiver::start_download() {
                 round_trip_meter_ = {};
                 send_status(/*is_reply_requested=*/true);
               },
-          .on_wal = [this](WalData wal) { handle_wal(std::move(wal.data)); },
+          .on_wal =
+              [this](WalData wal) {
+                record_primary_flush(wal.server_end_lsn);
+                handle_wal(std::move(wal.data));
+              },
           .on_keepalive = [this](const Keepalive& keepalive) { handle_keepalive(keepalive); },
           .on_ended = [this](const Error& error) { handle_download_end(error); }});
 }
@@ -94,6 +105,28 @@ void WalReceiver::handle_keepalive(const Keepalive& keepalive) {
     writer_->record_round_trip(*round_trip);
   }
   handle_wal({});
+}
+
+/// PostgreSQL's flush position is a page boundary or the end of a record.
+void WalReceiver::record_primary_flush(Lsn flush_lsn) {
+  if (flush_lsn <= primary_flush_lsn_) return;
+  primary_flush_lsn_ = flush_lsn;
+  if (flush_lsn.value % metadata_.page_bytes != 0) flushed_record_end_lsn_ = flush_lsn;
+  if (writer_) advance_commit_lsn(find_committed_lsn(stream_.get_flush_lsn()));
+}
+
+void WalReceiver::advance_commit_lsn(Lsn commit_lsn) {
+  if (!stream_.get_configuration().has_parallel_flush) return;
+  CHECK(writer_->advance_commit_lsn(commit_lsn).has_value(), "commit_lsn={} is not durable",
+        commit_lsn);
+}
+
+std::string WalReceiver::get_parallel_flush_problem() const {
+  const std::string status = connection_.get_server_parameter(kParallelFlushSetting);
+  if (status.empty()) {
+    return "the primary's shared_preload_libraries has no walwitness module that supports it";
+  }
+  return status == kParallelFlushActive ? "" : status;
 }
 
 void WalReceiver::handle_wal(Bytes data) {
@@ -151,6 +184,7 @@ void WalReceiver::open_writer(Bytes first_data) {
            configuration.stream, configuration.primary.name, format_lsn(writer_->get_write_lsn()),
            metadata_.timeline, configuration.term);
   connection_.set_reading_paused(false);
+  advance_commit_lsn(find_committed_lsn(stream_.get_flush_lsn()));
   handle_progress(writer_->get_progress());
   append_wal(std::move(first_data));
 }
@@ -162,8 +196,10 @@ void WalReceiver::append_wal(Bytes data) {
   update_throttle();
 }
 
-void WalReceiver::record_liveness() {
+void WalReceiver::record_liveness(Lsn flush_lsn) {
   silent_tick_count_ = 0;
+  // The message that reports the flush is unread, and the throttle waits for standbys to get it.
+  if (flush_lsn >= stream_.get_flush_lsn()) advance_commit_lsn(stream_.get_flush_lsn());
   CHECK(writer_->append(writer_->get_write_lsn(), {}).has_value(), "an empty append failed");
 }
 

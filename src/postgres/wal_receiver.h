@@ -28,8 +28,15 @@ class WalReceiver {
   bool is_throttled() const { return writer_ && is_throttled_; }
   /// Returns true if the witness stores log that it does not acknowledge.
   bool is_withholding() const { return progress_.flush_lsn < stream_.get_commit_lsn(); }
-  /// Shows the stream that the primary is alive. Requires is_acknowledging().
-  void record_liveness();
+  /// Shows the stream that the primary is alive and has flushed up to `flush_lsn`, which another
+  /// connection has found. Requires is_acknowledging().
+  void record_liveness(Lsn flush_lsn);
+  /// Returns the last known record end up to `end_lsn`, itself one, that the primary has flushed.
+  Lsn find_committed_lsn(Lsn end_lsn) const {
+    return end_lsn <= primary_flush_lsn_ ? end_lsn : flushed_record_end_lsn_;
+  }
+  /// Returns why the primary sends only flushed WAL although it was asked for more, if it does.
+  std::string get_parallel_flush_problem() const;
   /// Requires is_acknowledging().
   void set_stall(PrimaryStall stall) { writer_->set_stall(stall); }
   std::string get_server_address() const { return connection_.get_server_address(); }
@@ -43,6 +50,8 @@ class WalReceiver {
   void start_download();
   void handle_download_end(const Error& error);
   void handle_keepalive(const Keepalive& keepalive);
+  void record_primary_flush(Lsn flush_lsn);
+  void advance_commit_lsn(Lsn commit_lsn);
   /// `data` is empty for a keepalive.
   void handle_wal(Bytes data);
   void check_incarnation(Bytes first_data);
@@ -69,6 +78,9 @@ class WalReceiver {
   std::unique_ptr<WalDownload> download_;
   std::unique_ptr<StreamWriter> writer_;
   WriterProgress progress_;
+  /// With the parallel flush: the primary's flush position, and the last one that was a record end.
+  Lsn primary_flush_lsn_;
+  Lsn flushed_record_end_lsn_;
   bool is_throttled_ = false;
   /// Counts the ticks since the last message, which is cheaper than a clock read per message.
   uint32_t silent_tick_count_ = 0;

@@ -186,9 +186,13 @@ class StreamAdapter {
   virtual uint64_t get_release_unit_bytes(const std::string& /*adapter_metadata*/) const {
     return 0;
   }
-  /// Returns true if the primary sends only what it has flushed, so that commit_lsn is the durable
-  /// record boundary.
+  /// Returns true if every next term without an override has all log that is durable here. A seal
+  /// then raises commit_lsn to the durable record boundary, and find_committed_lsn does before.
   virtual bool is_durable_log_committed() const { return false; }
+  /// Returns a record boundary up to `end_lsn`, the durable one, that the primary has flushed too.
+  virtual Lsn find_committed_lsn(Lsn end_lsn) const { return end_lsn; }
+  /// See StreamStatus::parallel_flush_problem.
+  virtual std::string get_parallel_flush_problem() const { return {}; }
   /// Returns how far a replica has streamed past its slot while it cannot prove that. The slot
   /// keeps that log, but it does not count against the stream cap.
   virtual uint64_t get_unverified_bytes() const { return 0; }

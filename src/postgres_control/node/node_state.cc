@@ -14,6 +14,7 @@
 #include "postgres_control/promotion/data_losses.h"
 #include "postgres_control/promotion/demotion_plans.h"
 #include "postgres_control/promotion/timeline_reservation.h"
+#include "protocol/data_loss_list.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -207,8 +208,10 @@ std::string describe_unusable_state(const Configuration& configuration, const st
   if (name == configuration.primary.name) {
     if (state.incarnation != configuration.primary.incarnation) {
       if (state.primary_slot_name == kOldDiskSlotName) {
-        return "it has restarted from an old disk, and a standby or a witness has log that it "
-               "lacks; to keep it anyway, stop that node and reset primary_slot_name";
+        return fmt::format(
+            "it has restarted from an old disk{}, and a standby or a witness has log that it "
+            "lacks; to keep it anyway, stop that node and reset primary_slot_name",
+            configuration.has_parallel_flush ? " or without its unflushed WAL" : "");
       }
       if (!state.missing_tablespace.empty()) return describe_missing_tablespace(state);
       const Member* replica = find_replica_by_slot_name(configuration, state.primary_slot_name);
@@ -509,7 +512,12 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
                         find_demoted_node(configuration) != nullptr;
   if (status.unusable_reason.empty()) {
     status.is_replaying |= name != configuration.primary.name && !state.is_end_exact;
-    status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
+    // With the parallel flush, the slot can be ahead of a flush position that is inside a record.
+    const bool is_slot_being_flushed = configuration.has_parallel_flush && !state.is_in_recovery &&
+                                       state.incarnation == configuration.primary.incarnation &&
+                                       state.end_lsn.value % state.metadata.page_bytes == 0;
+    status.commit_position = get_log_position(
+        history, is_slot_being_flushed ? commit_lsn : std::min(commit_lsn, state.end_lsn));
   } else if (name != configuration.primary.name) {
     status.fork_lsn = find_fork_lsn(configuration, state);
   }

@@ -1,38 +1,17 @@
 #include "postgres_control/promotion/data_losses.h"
 
 #include <algorithm>
-#include <sstream>
 
 #include "controller/database/database_driver.h"
 #include "controller/reconfiguration/handover.h"
 #include "postgres/cluster_metadata.h"
+#include "protocol/data_loss_list.h"
 #include "protocol/safety_fields.h"
 
 namespace walwitness::postgres {
 namespace {
 
-constexpr char kDataLossesSetting[] = "data_losses";
 constexpr size_t kMaxDataLossCount = 8;
-
-struct DataLoss {
-  Term term;
-  /// Up to here the term's log is the one that was committed before.
-  Lsn kept_lsn;
-  Lsn end_lsn;
-
-  Lsn get_replaced_start() const { return kept_lsn < end_lsn ? kept_lsn : kMaxLsn; }
-};
-
-/// Oldest first. A record that release 0.2.0 stored can have kDataLossLsnField without this list.
-std::vector<DataLoss> list_data_losses(const Configuration& configuration) {
-  std::vector<DataLoss> losses;
-  const auto setting = configuration.settings.find(kDataLossesSetting);
-  std::istringstream words(setting == configuration.settings.end() ? "" : setting->second);
-  for (DataLoss loss; words >> loss.term.value >> loss.kept_lsn.value >> loss.end_lsn.value;) {
-    losses.push_back(loss);
-  }
-  return losses;
-}
 
 /// The seal has compared a restarted primary with each witness, and with each standby that it does
 /// not list. Its own commit_lsn is a position that a witness reported before the restart.
@@ -75,12 +54,7 @@ void record_data_loss(Configuration& next, const SealedLog& log) {
     losses[1].term = std::max(losses[0].term, losses[1].term);
     losses[1].kept_lsn = std::min(losses[0].get_replaced_start(), losses[1].kept_lsn);
   }
-  std::string text;
-  for (const DataLoss& loss : losses) {
-    text += fmt::format("{}{} {} {}", text.empty() ? "" : " ", loss.term.value, loss.kept_lsn.value,
-                        loss.end_lsn.value);
-  }
-  next.settings[kDataLossesSetting] = text;
+  set_data_losses(next, losses);
   kDataLossLsnField.set_value(next, log.outcome.end_lsn);
 }
 
@@ -93,14 +67,6 @@ Lsn get_previous_data_loss_lsn(const Configuration& configuration) {
   const Lsn loss_lsn = get_data_loss_lsn(configuration);
   if (losses.empty() || losses.back().end_lsn != loss_lsn) return loss_lsn;
   return losses.size() == 1 ? Lsn{} : losses[losses.size() - 2].end_lsn;
-}
-
-Lsn find_replaced_log_start(const Configuration& configuration, Term promised_term) {
-  Lsn lsn = kMaxLsn;
-  for (const DataLoss& loss : list_data_losses(configuration)) {
-    if (loss.term > promised_term) lsn = std::min(lsn, loss.get_replaced_start());
-  }
-  return lsn;
 }
 
 }  // namespace walwitness::postgres

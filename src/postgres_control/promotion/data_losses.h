@@ -17,9 +17,4 @@ Lsn get_data_loss_lsn(const Configuration& configuration);
 /// The same for the promotion before that. Equals the above if the record does not tell.
 Lsn get_previous_data_loss_lsn(const Configuration& configuration);
 
-/// A primary that has restarted from an old disk writes other log below the end at which it is
-/// sealed. Returns the lowest position above which a term after `promised_term` can have taken such
-/// log, or kMaxLsn.
-Lsn find_replaced_log_start(const Configuration& configuration, Term promised_term);
-
 }  // namespace walwitness::postgres

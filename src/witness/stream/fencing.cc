@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/data_loss_list.h"
 #include "protocol/override_term.h"
 
 namespace walwitness {
@@ -272,7 +273,11 @@ std::optional<Lsn> find_truncation_lsn(const StreamMetadata& metadata, const Con
     return metadata.pending->end_lsn;
   }
   if (current.system_id != next.system_id || current.database != next.database) return std::nullopt;
-  return find_divergence(current.history, next.history);
+  const Lsn divergence_lsn = find_divergence(current.history, next.history);
+  if (!current.has_parallel_flush || is_synchronized_for(metadata, next)) return divergence_lsn;
+  // An override can have kept a restarted primary, which has written other log in the position of
+  // the unflushed log that only this witness had.
+  return std::min(divergence_lsn, find_replaced_log_start(next, current.term));
 }
 
 std::optional<Lsn> find_orphaning_lsn(const StreamMetadata& metadata, const Configuration& next) {

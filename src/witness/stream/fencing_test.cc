@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "protocol/data_loss_list.h"
 
 namespace walwitness {
 namespace {
@@ -73,6 +74,16 @@ TEST_F(FencingTest, TruncatesWhereHistoriesDivergeAndDropsAnotherDatabase) {
   EXPECT_EQ(find_truncation_lsn(metadata_, next), Lsn{250});
   next.system_id = SystemId{8};
   EXPECT_EQ(find_truncation_lsn(metadata_, next), std::nullopt);
+}
+
+TEST_F(FencingTest, ParallelFlushTruncatesLogThatAnOverrideMayHaveReplaced) {
+  Configuration next = make_next(Term{5}, Lsn{250});
+  set_data_losses(next, {{.term = Term{5}, .kept_lsn = Lsn{160}, .end_lsn = Lsn{250}}});
+  EXPECT_EQ(find_truncation_lsn(metadata_, next), Lsn{250});
+  metadata_.configuration.has_parallel_flush = true;
+  EXPECT_EQ(find_truncation_lsn(metadata_, next), Lsn{160});
+  metadata_.pending = {Term{5}, Lsn{250}};
+  EXPECT_EQ(find_truncation_lsn(metadata_, next), Lsn{250});
 }
 
 TEST_F(FencingTest, InstallKeepsLocalBrokenSlotAndAddsUnlistedReplica) {

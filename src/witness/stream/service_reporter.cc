@@ -131,6 +131,7 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
         fmt::format("; the removal of {} is unfinished", fmt::join(removals, ", "));
   }
   status.unprotected_reason = describe_missing_protection();
+  status.parallel_flush_problem = context_.adapter.get_parallel_flush_problem();
   status.primary_restart = context_.adapter.get_primary_restart();
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;

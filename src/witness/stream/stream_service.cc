@@ -41,6 +41,7 @@ StreamService::~StreamService() {
 void StreamService::seal(const Error& error) {
   retention_.get_backfill().stop();
   acknowledger_.close_writer(error);
+  if (advance_commit_lsn()) schedule_update();
 }
 
 void StreamService::close(const Error& error) {
@@ -94,11 +95,18 @@ void StreamService::schedule_update() {
   }));
 }
 
+bool StreamService::advance_commit_lsn() {
+  if (!context_.adapter.is_durable_log_committed()) return false;
+  const Lsn end_lsn = context_.log.get_end_lsn();
+  const Lsn commit_lsn =
+      context_.is_sealed() ? end_lsn : context_.adapter.find_committed_lsn(end_lsn);
+  if (commit_lsn <= context_.metadata.commit_lsn) return false;
+  context_.metadata.commit_lsn = commit_lsn;
+  return true;
+}
+
 void StreamService::update() {
-  if (context_.adapter.is_durable_log_committed()) {
-    context_.metadata.commit_lsn =
-        std::max(context_.metadata.commit_lsn, context_.log.get_end_lsn());
-  }
+  advance_commit_lsn();
   acknowledger_.update();
   forwarder_.update(retention_.get_limits(), offloader_.update(retention_.get_limits()));
   retention_.save_advanced_slots();

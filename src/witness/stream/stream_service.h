@@ -37,6 +37,8 @@ class StreamService {
 
  private:
   void schedule_update();
+  /// Returns true if it has raised commit_lsn. See StreamAdapter::is_durable_log_committed.
+  bool advance_commit_lsn();
   bool is_idle() const;
 
   StreamContext context_;
