@@ -10,13 +10,13 @@ file(CONFIGURE OUTPUT include/xlocale.h CONTENT "#include <locale.h>\n")
 list(APPEND include_directories ${CMAKE_CURRENT_BINARY_DIR}/include)
 
 add_library(postgres_module MODULE assigned_ids.cc barrier_expiry.cc base_backup.cc commit_wait.cc confirmation.cc
-            coverage.cc decoding.cc deferral.cc identity_columns.cc module.cc output.cc
+            coverage.cc decoding.cc deferral.cc early_sender.cc identity_columns.cc module.cc output.cc
             override_record.cc own_logins.cc postmaster_activity.cc
             replay.cc reply_log.cc rewind_filter.cc roles.cc
             routing.cc sender.cc settings.cc shared_memory.cc silent_write.cc
             status_query.cc subscription.cc
             table_synchronization.cc tablespaces.cc term.cc term_exchange.cc wait_groups.cc
-            wakeup.cc wal_decompression.cc wal_range.cc)
+            wakeup.cc wal_backup.cc wal_buffers.cc wal_decompression.cc wal_range.cc)
 target_link_libraries(postgres_module PRIVATE PkgConfig::LZ4 PkgConfig::ZSTD)
 target_sources(postgres_module PRIVATE ../base/zero_suppression.cc)
 # The server has neither a C++ runtime nor a sanitizer runtime.

@@ -2,6 +2,7 @@
 
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
+#include "postgres_module/early_sender.h"
 #include "postgres_module/output.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
@@ -172,6 +173,7 @@ void begin_protected_commit(bool blocks_logins) {
   // Only the wait for synchronous replication ignores this count.
   QueryCancelHoldoffCount = 1;
   QueryCancelPending = true;
+  request_early_send();
 }
 
 bool is_commit_protected() {

@@ -203,7 +203,11 @@ bool has_unconfirmed_commit() {
 }
 
 bool wait_for_confirmed_lsn(XLogRecPtr lsn, int timeout_ms) {
-  if (is_lsn_confirmed(lsn)) return true;
+  if (is_lsn_confirmed(lsn)) {
+    // With the parallel flush, the witness can be ahead of the server.
+    XLogFlush(lsn);
+    return true;
+  }
   // `lsn` can be unflushed, or inside a record.
   write_marker_record();
   const TimestampTz start_time = GetCurrentTimestamp();

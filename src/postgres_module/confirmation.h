@@ -19,7 +19,8 @@ bool is_witness_configured();
 bool is_configured_witness(const char* name);
 
 /// Returns the highest position that a witness is known to have flushed while
-/// `synchronous_standby_names` listed it, or 0. That is the end of a record.
+/// `synchronous_standby_names` listed it, or 0. That is the end of a record. With the parallel
+/// flush it can be above the server's own flush position.
 XLogRecPtr get_confirmed_lsn();
 bool is_lsn_confirmed(XLogRecPtr lsn);
 
@@ -56,7 +57,7 @@ void record_unconfirmed_commit(XLogRecPtr lsn);
 /// Whether a commit that the witness lacks can be visible. Requires that recovery has ended.
 bool has_unconfirmed_commit();
 
-/// Returns true once the witness has confirmed `lsn`, which must not exceed the insert position, or
+/// Returns true once both sides have flushed `lsn`, which must not exceed the insert position, or
 /// false after `timeout_ms`. Raises an error if the statement is canceled.
 bool wait_for_confirmed_lsn(XLogRecPtr lsn, int timeout_ms);
 

@@ -10,6 +10,7 @@
 #include "postgres_module/confirmation.h"
 #include "postgres_module/decoding.h"
 #include "postgres_module/deferral.h"
+#include "postgres_module/early_sender.h"
 #include "postgres_module/identity_columns.h"
 #include "postgres_module/output.h"
 #include "postgres_module/override_record.h"
@@ -436,7 +437,9 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
 
 void handle_authentication(Port* port, int status) {
   if (next_client_authentication != nullptr) next_client_authentication(port, status);
-  if (am_walsender) install_sender_hooks();
+  if (!am_walsender) return;
+  install_early_sender_hooks();
+  install_sender_hooks();
 }
 
 void install_hooks() {

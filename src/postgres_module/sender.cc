@@ -7,27 +7,18 @@
 #include "postgres_module/roles.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
+#include "postgres_module/wal_message.h"
 
 namespace walwitness::postgres_module {
 namespace {
 
 /// Keeps the timeouts of both ends from expiring while a message is held.
 constexpr int kKeepaliveIntervalMs = 200;
-/// XLogData ('w') is followed by its start LSN, the end of the log and a time; a keepalive ('k') by
-/// the end of the log, a time and whether it requests a reply.
-constexpr size_t kLsnOffset = 1;
-constexpr size_t kWalHeaderBytes = 25;
 
 const PQcommMethods* next_methods = nullptr;
 PQcommMethods methods;
 /// The position in the last keepalive that the server sent. A consumer may resume there.
 XLogRecPtr keepalive_lsn = InvalidXLogRecPtr;
-
-XLogRecPtr read_lsn(const char* body) {
-  uint64 lsn = 0;
-  memcpy(&lsn, body + kLsnOffset, sizeof(lsn));
-  return pg_ntoh64(lsn);
-}
 
 bool has_logical_slot() {
   return MyReplicationSlot != nullptr && SlotIsLogical(MyReplicationSlot);
@@ -101,7 +92,7 @@ void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
 
 /// Splits the message at each confirmed position, which is the end of a record.
 void send_physical_wal(const char* body, size_t body_bytes) {
-  XLogRecPtr begin_lsn = read_lsn(body);
+  XLogRecPtr begin_lsn = read_message_lsn(body);
   const XLogRecPtr end_lsn = begin_lsn + (body_bytes - kWalHeaderBytes);
   StringInfoData part;
   initStringInfo(&part);
@@ -109,11 +100,7 @@ void send_physical_wal(const char* body, size_t body_bytes) {
     wait_for_witness(begin_lsn + 1, /*is_streaming=*/true);
     const XLogRecPtr part_end_lsn = can_send(end_lsn) ? end_lsn : Min(get_confirmed_lsn(), end_lsn);
     if (part_end_lsn <= begin_lsn) continue;
-    resetStringInfo(&part);
-    pq_sendbyte(&part, 'w');
-    pq_sendint64(&part, begin_lsn);
-    pq_sendint64(&part, part_end_lsn);
-    pq_sendint64(&part, static_cast<uint64>(GetCurrentTimestamp()));
+    begin_wal_message(&part, begin_lsn, part_end_lsn);
     appendBinaryStringInfo(&part, data, static_cast<int>(part_end_lsn - begin_lsn));
     next_methods->putmessage_noblock('d', part.data, static_cast<size_t>(part.len));
     data += part_end_lsn - begin_lsn;
@@ -125,8 +112,8 @@ void send_physical_wal(const char* body, size_t body_bytes) {
 void put_stream_message(char type, const char* body, size_t body_bytes) {
   if (type == 'd' && is_sender_held()) {
     if (body[0] == 'k') {
-      wait_for_witness(read_lsn(body), /*is_streaming=*/true);
-      keepalive_lsn = read_lsn(body);
+      wait_for_witness(read_message_lsn(body), /*is_streaming=*/true);
+      keepalive_lsn = read_message_lsn(body);
     } else if (has_logical_slot()) {
       // A change has its own LSN, not that of its commit. The record being decoded begins at
       // `sentPtr`, and the witness confirms only whole records.

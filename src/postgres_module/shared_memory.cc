@@ -1,6 +1,7 @@
 #include "postgres_module/shared_memory.h"
 
 #include "postgres_module/confirmation.h"
+#include "postgres_module/early_sender.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/term_state.h"
 #include "postgres_module/wakeup.h"
@@ -32,8 +33,9 @@ void request_memory() {
 void handle_startup() {
   if (next_startup != nullptr) next_startup();
   attach_objects();
-  // Only a WAL receiver uses it, and none loads the module from session_preload_libraries.
+  // No WAL receiver or physical WAL sender loads the module from session_preload_libraries.
   attach_decompression_state();
+  attach_early_sender_state();
 }
 
 void add_error_hint(void* /*argument*/) {
