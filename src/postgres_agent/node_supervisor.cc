@@ -3,11 +3,13 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
+#include "operator/command.h"
 #include "postgres/module_protocol.h"
 #include "postgres_control/archive/archive_barrier.h"
 #include "postgres_control/node/backup_requests.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/readiness/failover_slots.h"
+#include "postgres_control/rejoin/wal_completion.h"
 #include "protocol/protection.h"
 
 namespace walwitness::postgres {
@@ -24,6 +26,7 @@ constexpr Duration kBarrierCheckInterval = seconds(5);
 constexpr Duration kStableInterval = seconds(30);
 constexpr Duration kStallTimeout = seconds(15);
 constexpr Duration kStartTimeout = seconds(5);
+constexpr Duration kWitnessStartTimeout = seconds(30);
 constexpr Duration kLocalQueryTimeout = seconds(2);
 /// The example haproxy.cfg leaves a primary after three failed checks. These take up to 4.5 s if
 /// the server hangs, and 1.5 s if it is stopped.
@@ -320,7 +323,10 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
     RETURN_IF_ERROR(write_file(repair_marker_, ""));
     RETURN_IF_ERROR(directory_.stop_server());
   }
-  if (is_start) return start_server();
+  if (is_start) {
+    RETURN_IF_ERROR(complete_wal());
+    return start_server();
+  }
   RejoinRequest request = request_;
   request.needs_base_backup = action.kind == RepairAction::Kind::kReplaceData;
   request.should_start = false;
@@ -340,6 +346,26 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
   blocked_standby_.clear_fork();
   has_replaced_data_ |= request.needs_base_backup;
   return start_server();
+}
+
+/// Fails if the node must not start as a primary now. A witness that has lost power together with
+/// it gets some time to start, since no commit is possible without its answer anyway.
+Status NodeSupervisor::complete_wal() {
+  if (!configuration_ || !configuration_->has_parallel_flush ||
+      directory_.has_file("standby.signal")) {
+    return {};
+  }
+  RETURN_IF_ERROR(
+      client_.wait_until(kStartTimeout, [this] { return check_no_orphan(directory_.get_path()); }));
+  Status completion;
+  std::ignore = client_.wait_until(kWitnessStartTimeout, [&] {
+    completion = complete_primary_wal(client_, *configuration_, directory_);
+    return completion || is_transient(completion.error()) ? completion : Status{};
+  });
+  if (completion || completion.error().code == ErrorCode::kStaleTerm) return completion;
+  log_warning("node {}: starting without the end of the witness's log: {}", request_.node,
+              completion.error());
+  return {};
 }
 
 /// A rejoin would wait for this too, but the witness's next term can need the node's log report.

@@ -36,6 +36,7 @@ class NodeSupervisor {
   bool is_serving_locally();
   Status answer_backups();
   Status run_repair(const RepairAction& action);
+  Status complete_wal();
   Status wait_for_witness();
   Status start_server();
   void set_progress(std::string text);

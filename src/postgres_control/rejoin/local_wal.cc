@@ -40,18 +40,6 @@ std::set<TimelineId> list_segment_timelines(const filesystem::path& wal_director
   return timelines;
 }
 
-Result<std::string> read_witness_log(ClusterClient& client, const Configuration& active,
-                                     Lsn begin_lsn, Lsn end_lsn) {
-  std::string bytes;
-  for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
-    const ReadLog request{active.stream, active.system_id, active.history, lsn,
-                          std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
-    ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
-    bytes += log.data;
-  }
-  return bytes;
-}
-
 bool is_commit_record(const WalRecordHeader& header) {
   constexpr uint8_t kOperationMask = 0x70;
   constexpr uint8_t kCommit = 0x00, kPrepare = 0x10, kCommitPrepared = 0x30;
@@ -158,6 +146,33 @@ Result<bool> has_wal_up_to(const filesystem::path& wal_directory, const ClusterM
   return has_record ? true : has_record_after(wal_directory, primary, last_lsn);
 }
 
+Result<std::string> read_witness_log(ClusterClient& client, const Configuration& active,
+                                     Lsn begin_lsn, Lsn end_lsn) {
+  std::string bytes;
+  for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
+    const ReadLog request{active.stream, active.system_id, active.history, lsn,
+                          std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
+    ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
+    bytes += log.data;
+  }
+  return bytes;
+}
+
+Result<std::string> read_primary_log(ClusterClient& client, const Configuration& active,
+                                     const ClusterMetadata& primary, Lsn begin_lsn, Lsn end_lsn) {
+  const uint64_t segment_bytes = primary.segment_bytes;
+  const Lsn first_lsn = get_segment_start(begin_lsn, segment_bytes);
+  std::string bytes;
+  for (Lsn lsn = first_lsn; lsn < end_lsn; lsn += segment_bytes) {
+    ASSIGN_OR_RETURN(
+        const std::string segment,
+        read_primary_file(client, active, "pg_wal/" + get_replayed_file_name(primary, lsn),
+                          std::min(segment_bytes, end_lsn - lsn)));
+    bytes += segment;
+  }
+  return bytes.erase(0, begin_lsn - first_lsn);
+}
+
 Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
                          const NodeState& primary, Lsn fork_lsn,
                          const filesystem::path& wal_directory) {
@@ -172,7 +187,7 @@ Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
     const Lsn end_lsn = std::min(begin_lsn + segment_bytes, witness.commit_lsn);
     Result<std::string> segment = read_witness_log(client, active, begin_lsn, end_lsn);
     if (!segment && segment.error().code == ErrorCode::kLogNotRetained) {
-      segment = read_primary_file(client, active, "pg_wal/" + name, end_lsn - begin_lsn);
+      segment = read_primary_log(client, active, primary.metadata, begin_lsn, end_lsn);
     }
     RETURN_IF_ERROR(segment);
     segment->resize(segment_bytes);

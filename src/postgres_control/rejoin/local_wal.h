@@ -27,6 +27,12 @@ Result<bool> has_client_commit_after(const std::filesystem::path& wal_directory,
 Result<bool> has_wal_up_to(const std::filesystem::path& wal_directory,
                            const ClusterMetadata& primary, Lsn lsn);
 
+/// Both return the log in [begin_lsn, end_lsn): of active.witness, and of the primary's pg_wal.
+Result<std::string> read_witness_log(ClusterClient& client, const Configuration& active,
+                                     Lsn begin_lsn, Lsn end_lsn);
+Result<std::string> read_primary_log(ClusterClient& client, const Configuration& active,
+                                     const ClusterMetadata& primary, Lsn begin_lsn, Lsn end_lsn);
+
 /// Copies the committed log that a node lacks after pg_rewind, from the witness or else the
 /// primary. A server accepts no connection until it has replayed that, so no controller could
 /// repoint it if the witness moved first. `primary` is the primary's state before pg_rewind began.

@@ -24,6 +24,7 @@
 #include "postgres_control/rejoin/local_wal.h"
 #include "postgres_control/rejoin/lock_file.h"
 #include "postgres_control/rejoin/rejoin_files.h"
+#include "postgres_control/rejoin/wal_completion.h"
 #include "protocol/colocation.h"
 
 namespace walwitness::postgres {
@@ -479,6 +480,10 @@ class Rejoin {
         return make_error(ErrorCode::kCorruption, "it is a backup that has not been recovered");
       }
       filesystem::remove(directory_.get_path() / "standby.signal");
+      // Without it, check_common_log finds a node that lacked part of that WAL.
+      const Status completion =
+          complete_former_primary_wal(client_, active_, directory_, primary_.metadata);
+      if (!completion) report_progress("its WAL may be incomplete: " + completion.error().message);
       RETURN_IF_ERROR(directory_.run_crash_recovery());
       ASSIGN_OR_RETURN(data, directory_.read_control_data());
     }
