@@ -1,6 +1,6 @@
 # Sending PostgreSQL's WAL during the local flush
 
-**Status: designed and modelled; the product does not do this yet.**
+**Status: built, and off by default.** [docs/parallel-flush.md](../docs/parallel-flush.md) is its manual.
 
 ## Problem
 
@@ -64,99 +64,63 @@ receiver's writes fall into step with the primary's. With 200 µs and 64 clients
 0.45 more cores.
 
 **Decision: the WAL buffers.** The page cache removes no part of the protocol: a power loss, and a failed fsync that the postmaster survives, still leave the witness
-ahead. It would only make the repair below a rare path instead of one that every test of a backend's crash exercises. And it does nothing with direct I/O.
+ahead. And it does nothing with direct I/O.
 
-## Hazards
+## The design
 
-The prototype reproduced the first two. The model or its design found 11 and 12. The last column names the mutants in `spec/parallel_flush.pml`, each of which has a counterexample.
+**A postmaster never loses WAL that it has sent.** The sender copies each early message into a ring of 1 MiB before it sends it. The rings are an anonymous mapping of the
+postmaster, which a crash does not replace, and only those senders can access them. When the postmaster discards its shared memory, after a crash or at an immediate shutdown, it writes
+the rings into `pg_wal` and syncs them. Recovery then finds what it would have found if the WAL writer had been a little faster. If that write fails, the postmaster exits.
+
+A term has one postmaster, so every witness's log is a prefix of the primary's throughout the term, as it is without the option. The only new state is a **restarted** postmaster that lacks the
+end of a witness's log. That is an old disk, which seals, promotions and rejoins already handle. The rest is small:
+
+1. **The witness reports its durable end, as before.** A commit waits for that after its own flush, in the same queue.
+2. **`commit_lsn`** is the last known record end up to both flush positions. PostgreSQL's flush position is a record end or a page boundary, so the witness ignores the second kind, and the module asks the WAL
+   writer to pass it. A throttled witness reads no messages, and takes the position from its SQL monitor.
+3. **A seal raises `commit_lsn` to the witness's end.** Every next term without an override has that log: an unrestarted primary flushes it with its end record, and a restarted one stays only if it has it.
+4. **The agent and `rejoin` append the missing WAL** to a crashed primary's `pg_wal` before its recovery, from the witness. The node then stays the primary on its timeline, or is rewound.
+5. **After an override** that keeps a restarted primary, a witness that was silent orphans its log from the position up to which that primary's log is proven.
+
+**One failure gets worse:** a primary that loses power under load and is started without step 4, by systemd for example, is replaced and needs a base backup. Without the option it continues.
+
+### Hazards
+
+The prototype reproduced the first two. The last column names the mutants in `spec/parallel_flush.pml`, each of which has a counterexample. The five `postgres_parallel_*` mutations of the simulator
+cover 1 to 4, and `tests/integration/test_postgres_parallel_flush.py` stops a real commit before its `pwrite`.
 
 | | Hazard | Remedy | Mutants |
 |---|---|---|---|
-| 1 | A backend's crash loses the buffers, and the primary overwrites what the witness has, on the same timeline. That happened in four of five crashes, with 1.5 to 10 kB | Each connection compares the witness's tail, and truncates at the first difference | `TAIL_COMPARISON`, `FIRST_DIFFERENCE` |
-| 2 | A promotion needs the whole log, so the old primary can have diverged below the fork. `pg_rewind` then reported "no rewind required" in three of three trials | A rejoin compares first | `WHOLE_LOG`, `REJOIN_COMPARISON` |
-| 3 | After a power loss, a short log looks like an old disk that lacks acknowledged commits | Only an unrestarted postmaster may cause a truncation. Otherwise the primary stays only if it has the witness's whole log | `SAME_POSTMASTER`, `RESTARTED_PREFIX` |
-| 4 | Standbys, consumers and the module could rely on WAL that the primary loses | They get only `commit_lsn` | `COMMITTED_FORWARDING`, `CONFIRMED_MINIMUM`, `WITNESS_ONLY` |
-| 5 | The primary's flush position can lie inside a record that the witness has whole, and that recovery abandons | `commit_lsn` and a truncation are record boundaries | `RECORD_BOUNDARY` |
-| 6 | The sender can read an unfinished insertion, or a page that was replaced | It checks the insertion locks before the copy, and the write position after it | `INSERTION_CHECK`, `REPLACEMENT_CHECK` |
-| 7 | The slot and `flush_lsn` can pass the primary's own flush | The witness reports `commit_lsn` as flushed | `COMMITTED_FLUSH_REPORT` |
+| 1 | A backend's crash loses the buffers, and the primary overwrites what the witness has, on the same timeline. That happened in four of five crashes, with 1.5 to 10 kB | The write-back | `WRITE_BACK`, `BACKUP_BEFORE_SEND` |
+| 2 | A promotion needs the whole log, so the old primary can have diverged below the fork. `pg_rewind` then reported "no rewind required" in three of three trials | Steps 3 and 4. A rejoin compares the WAL below the fork, as it did before | `WHOLE_LOG`, `SEAL_FLUSH`, `REJOIN_COMPARISON`, `COMPLETION_PREFIX` |
+| 3 | After a power loss, a short log looks like an old disk that lacks acknowledged commits | It is treated as one, unless step 4 has completed it | `SAME_POSTMASTER`, `RESTARTED_PREFIX`, `ALL_WITNESSES` |
+| 4 | Standbys, consumers and the module could rely on WAL that the primary loses | They get only `commit_lsn`, and the module flushes what it relies on | `COMMITTED_FORWARDING`, `CONFIRMED_MINIMUM`, `WITNESS_ONLY` |
+| 5 | The primary's flush position can lie inside a record that the witness has whole, and that recovery abandons | The write-back keeps that record, and step 2 | |
+| 6 | The sender can read an unfinished insertion, or a page that was replaced | It checks the insertion locks before the copy, and the write position after it. It also compares its ring with the WAL that the server later reads from the file | `INSERTION_CHECK`, `REPLACEMENT_CHECK` |
+| 7 | The slot and `flush_lsn` can pass the primary's own flush | Allowed. A witness's connections start at or below the flush position, and controllers take the slot only as a record end that a witness has | |
 | 8 | Patroni runs crash recovery and `pg_rewind` itself | No parallel flush there | `PATRONI_EXCLUSION` |
-| 9 | Two witnesses have tails from before and after a crash, and the longer can be the obsolete one | Generations; a tail counts only on the chosen witness | `GENERATION_ORDER`, `GENERATION_HOLD`, `GENERATION_AFTER_LOG`, `TAIL_DISCARD`, `SINGLE_SOURCE` |
-| 10 | The buffers' layout is private | On a mismatch, send only flushed WAL | `LAYOUT_CHECK` |
-| 11 | A promotion gives the candidate the tail and fails. The next attempt keeps the recovered primary | The candidate is marked `unverified_log` first | `UNVERIFIED_CANDIDATE` |
-| 12 | A witness's obsolete tail reaches the barrier of the other's removal | The barrier counts `commit_lsn` | `COMMITTED_BARRIER` |
+| 9 | Two witnesses have tails from before and after a crash, and the longer can be the obsolete one | The write-back leaves no obsolete tail | |
+| 10 | The buffers' layout is private | On a mismatch, send only flushed WAL. Each copy also checks the page headers | `LAYOUT_CHECK` |
+| 11 | `--trust-disk` keeps a restarted primary, and a silent witness later serves its obsolete tail to a backfill | Step 5 | `REPLACED_LOG_DISCARD` |
 
-## The protocol
+Review found three more while the code was written. The slot for hot standby feedback started its connection at the witness's end, which the server refuses above its flush position. A controller clamped the
+primary's slot to its flush position, which is then no record end. And the write-back must zero the rest of a recycled page: recovery takes garbage just before a page's end for the start of an interrupted record, and keeps it.
 
-1. **Two positions.** `commit_lsn` is the last record end that the witness has durably and that the primary has flushed. The witness reports it as *flushed*, and its durable,
-   verified end as *written*. The module's commits wait in the server's queue for the written position, after their own flush. Everything else that reads `flush_lsn`, such as slots,
-   held senders, the archive barrier and a session with an older module, thus sees only what both sides have, with no change.
-2. **Every connection starts at `commit_lsn`**, or at the slot's position if that is higher. The witness compares what it receives with its tail, and reports nothing that it has not
-   compared. At the first differing record it truncates durably and appends. It does so only if the postmaster is that of the term. Such a primary has every acknowledged commit,
-   so the dropped records were never acknowledged.
-3. **Generations.** The primary's generation is 1 more than the LSN at which its last crash recovery ended, or 0. It rises with each crash, because the checkpoint after a recovery is flushed
-   before any connection. A witness stores it once it has verified a record above that LSN. Until then it reports nothing, and `commit_lsn` stays.
-4. **A seal has one reference.** If the primary stays and its postmaster has not restarted, that is the primary, and the log ends at its flush position, even below a witness's end. So it is in a
-   switchover without the witnesses. Otherwise all witnesses must answer, and it is the one with the highest generation and then the longest log, whole. A restarted primary stays only if that log is a prefix of its own.
-5. **Other nodes count only up to their own `commit_lsn`**, as sources and when they adopt the new term. The new witness compares its tail with the reference as in rule 2.
-6. **A candidate** is marked `unverified_log` before it gets WAL above `commit_lsn`.
-7. **A rejoin** compares the former primary's WAL with the stream's, from the reference's `commit_lsn` to the fork, and takes a base backup if they differ. It sets `standby.signal` before any
-   recovery, so that they rarely do: that worked in each trial of hazard 2.
+**What remains of hazard 7:** a checkpoint can save the slot while it is ahead, and power can fail within that flush. If the witness is silent too and an operator passes `--trust-disk`, step 5 trusts that position.
 
-A backend's crash therefore needs no term, controller or etcd, as today. **One failure gets worse:** a primary whose postmaster restarts after a crash under load usually lacks the witness's tail. It is then
-replaced and needs a base backup, where today it continues; without a standby, an operator must pass `--trust-disk`. That matters when no failover came first, as after a power loss of the whole zone. An agent can avoid it by
-starting the node with `standby.signal`, so that it replays the tail and is promoted. Decide the default with that in hand.
-
-### Designs that failed
+### Designs that failed or were dropped
 
 | Design | Why |
 |---|---|
-| A new incarnation and a new term after a backend's crash, as first planned | Commits would then need a controller and etcd after such a crash. And it is not enough: a term starts at the primary's flush position, which lies above the point where an absent witness's tail became obsolete |
-| Truncate to `commit_lsn` and fetch again | The witness learns of the primary's flush after the client can. Those commits would have one copy meanwhile (`FIRST_DIFFERENCE`) |
-| Trust every node up to the highest `commit_lsn` of any | One witness's `commit_lsn` passes the other's obsolete tail |
-| Take the generation from the checkpoint records in the WAL | A recovery can write other records before its checkpoint, and those could be forwarded under the old generation |
-| The generation is the end of recovery itself | The model found that a crash before the term's first flush then equals "no crash", and loses a commit |
+| **The witness repairs the divergence:** each connection compares its tail and truncates at the first difference. Generations order the tails of two witnesses, a seal has one reference, a candidate is marked before it gets a tail, and the witness reports two positions | Safe in the model (commit 03ad721b has it, with 22 mutants), but it needed five format changes, a durable truncation within a term, and new rules in every seal. All of that followed from letting a crash lose sent WAL |
+| A new incarnation and a new term after a backend's crash | Commits would then need a controller and etcd after such a crash. And it is not enough: a term starts at the primary's flush position, which lies above the point where an absent witness's tail became obsolete |
+| Truncate to `commit_lsn` and fetch again | The witness learns of the primary's flush after the client can. Those commits would have one copy meanwhile |
+| The sender writes the WAL file itself | The server writes whole pages, so it can overwrite those bytes with an older copy of the page |
+| The rings in a file, which would also survive SIGKILL | A base backup or a rewind could carry a ring to another history, and writeback would stall the sender. A sender flushes when it exits instead, which covers a killed postmaster |
+| The agent starts a crashed primary with `standby.signal` | It costs a timeline and a promotion. Step 4 costs neither, and `rejoin` shares it |
+| Forward the witness's whole log at once | Safe in the same way as step 3, and simpler still. But a standby would show a commit before the primary has it, and a power loss of the primary with a destroyed witness could then not keep the primary |
 
 ### What the model covers
 
-One term, failed attempts and the next activation, with up to two crashes of a backend or the postmaster, an old disk of the primary, a witness that forgets `commit_lsn`, and a removal. CI's searches take
-about 20 s together, and its mutants about 1 s each. The largest search was run once: two witnesses, three records, two crashes and an old disk, with 29 million states.
-
-It leaves fencing, competing attempts and the witnesses' disks to the other models. It has no joining witness and no gap in a witness's log, so with the parallel flush a lagging witness must be removed and never skip. The mutants of
-hazards 6 and 10 only show that wrong bytes lose commits; whether the module reads the buffers correctly is for tests against real servers.
-
-## Changes that follow
-
-### Formats
-
-All are trailing fields, and all need the feature level of their release.
-
-| Format | Change |
-|---|---|
-| `Configuration` | `has_parallel_flush`, fixed for a term, so that `stream set` starts a new one. Refused with `--patroni` and `--no-module` |
-| `Configuration` | `previous_commit_lsn`: the reference's `commit_lsn` at the last promotion, for rule 7. A node that has missed two promotions compares from its last checkpoint |
-| Stream metadata | `generation`, reset by each term. An older log host must refuse the stream, since it would forward the tail |
-| `SealResponse`, the stream's status | `generation`; in the status also whether the primary sends early, and why not |
-| `Synchronize` | `reference`: the only source above `commit_lsn` |
-| Witness to primary | A start-up option of the replication connection, `walwitness.parallel_flush=on`, which only the witness's role may set. *Written* is the verified durable end, and *flushed* is `commit_lsn`. The report of no active standby becomes "written is odd" |
-| Primary to witness | A parameter status with the generation, or with the reason for sending only flushed WAL; without it the witness behaves as today. XLogData's end of log is the flush position, and can be below the data. An empty XLogData replaces each dropped duplicate, because the witness times keepalives |
-
-The journal's format stays: each chunk already has a `commit_lsn`, and runs can be truncated.
-
-### Code
-
-| Where | Change |
-|---|---|
-| `postgres_module/wal_buffers` (new) | Find and cross-check the buffers and locks; copy a finished range |
-| `postgres_module/sender` | Send early to a witness that asked, for up to two senders; drop duplicates; report the generation. It needs `shared_preload_libraries`, and `status` says so |
-| `postgres_module/commit_wait`, `wait_groups`, `confirmation` | Wake the senders before the commit record. Wait for the written position if the sender is in this mode; `get_confirmed_lsn` keeps the flushed one. A commit that is confirmed before its flush ends takes `SyncRepLock` once and never sleeps |
-| `postgres/adapter`, `witness/stream/stream_service`, `witness/commit/acknowledger` | `is_durable_log_committed` depends on the term. The receiver advances `commit_lsn`, rounded down to a record end, and both reports obey the throttle |
-| `postgres/overlap_check`, `wal_receiver`, `node_identity` | Rules 2 and 3. Compare record by record instead of by digest, check the incarnation before the comparison, and require the primary's WAL only up to `commit_lsn` |
-| `witness/adapter`, `storage/stream_log`, `stream/stream` | A durable truncation within a term, never below `commit_lsn`. It lowers the watermark first, and discards the WAL scanner's state |
-| `witness/stream/fencing`, `stream_transition`, `synchronizer`; `replication` | Rule 5. A dropped tail is not orphaned log |
-| `postgres/wal_sender`, `standby_session`, the object store | Serve `commit_lsn`, also as the read floor. A sealed witness serves its tail only to the marked candidate. `export` takes the whole log |
-| `controller/reconfiguration/seal_rules`, the removal's barrier | Rule 4 and hazard 12. "The primary's WAL is short" no longer means an old disk |
-| `postgres_control/promotion`, `node/node_plans` | Rule 6. A demotion requires that the witness's log is a prefix of the primary's |
-| `postgres_control/rejoin`, `postgres_agent/node_supervisor` | Rule 7, and the start with `standby.signal` |
-| `postgres attach`, `stream set`, the lab, `status` | `--parallel-flush`, `--no-parallel-flush` |
-| `tests/simulation/postgres` | First of all: buffers that a crash loses, early sending, and one mutation per mutant above |
-| `tools/postgres_bench` | A variant. Its check that a commit takes two modelled flushes must not apply |
+One term, failed attempts and the next activation, with up to two crashes of a backend or the postmaster, an old disk of the primary, `--trust-disk`, a witness that forgets `commit_lsn`, and a removal. It leaves fencing,
+competing attempts, the log of a handover and the witnesses' disks to the other models. The mutants of hazards 6 and 10 only show that wrong bytes lose commits; whether the module reads the buffers correctly is for tests against real servers.

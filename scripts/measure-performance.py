@@ -113,6 +113,13 @@ CASES = {
         for round_trip_us in (200, 1000) for clients in (1, 16)
     },
     "primary-peak": f"{POSTGRES} insert --clients 256 --rate 40000 --variants alone receivewal on",
+    **{
+        f"primary-parallel-{clients}-{disk}":
+        f"{POSTGRES} insert --clients {clients} --flush-us {flush_us} --variants parallel {other}"
+        for disk, flush_us in {"disk": 0, "200us": 200, "800us": 800}.items()
+        for clients, other in {1: "receivewal", 16: "alone", 64: "alone",
+                               256: "alone --rate 40000"}.items()
+    },
     "postgres-commits": "tools/postgres_bench/many_primaries.py --directory $DIR",
     "restart": "journal-benchmark restart --retained 430GB",
     "restart-17tb": "journal-benchmark restart --retained 17TB",

@@ -22,6 +22,7 @@ void set_operator_action(CLI::App& command, OperatorAction action);
 void set_blocking_action(CLI::App& command, std::function<Status(postgres::ClusterClient&)> action);
 
 /// Adds the options with which a stream is placed and limited.
+CLI::Option* add_parallel_flush_flag(CLI::App& command, bool& has_parallel_flush);
 void add_stream_options(CLI::App& command, CreateStreamRequest& request);
 
 /// Returns a callback that prints the members of the active configuration, then calls `on_done`.

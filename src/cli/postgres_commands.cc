@@ -80,6 +80,7 @@ void add_attach_command(CLI::App& group) {
   command.add_option("--standby", arguments->standbys, std::string(kNodeSyntax) + "; repeatable")
       ->allow_extra_args(false);
   add_stream_options(command, stream);
+  add_parallel_flush_flag(command, stream.has_parallel_flush);
   add_setting_options(command, stream.settings);
   command
       .add_option_function<std::string>(

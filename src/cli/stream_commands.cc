@@ -47,17 +47,21 @@ void add_set_command(CLI::App& group) {
       command.add_flag("--auto-failover,!--no-auto-failover")
           ->description("Whether controllers promote a replica (default: they do)");
   const CLI::Option* witnesses = add_witnesses_option(command, values->witness_count);
+  const CLI::Option* parallel_flush = add_parallel_flush_flag(command, values->has_parallel_flush);
   set_operator_action(command, [=](Operator& commands, Callback<void> on_done) {
-    if (cap->empty() && require_replica->empty() && auto_failover->empty() && witnesses->empty()) {
+    if (cap->empty() && require_replica->empty() && auto_failover->empty() && witnesses->empty() &&
+        parallel_flush->empty()) {
       return on_done(
           make_error(ErrorCode::kInvalidArgument,
-                     "pass --cap, --witnesses, --[no-]require-replica or --[no-]auto-failover"));
+                     "pass --cap, --witnesses, --[no-]require-replica, --[no-]auto-failover or "
+                     "--[no-]parallel-flush"));
     }
     SetStreamRequest request{values->stream};
     if (!cap->empty()) request.retention_cap_bytes = values->retention_cap_bytes;
     if (!require_replica->empty()) request.require_replica = values->require_replica;
     if (!auto_failover->empty()) request.is_auto_failover_enabled = auto_failover->as<bool>();
     if (!witnesses->empty()) request.witness_count = values->witness_count;
+    if (!parallel_flush->empty()) request.has_parallel_flush = values->has_parallel_flush;
     commands.set_stream(request, print_configuration(std::move(on_done)));
   });
 }
@@ -131,6 +135,16 @@ void add_resync_command(CLI::App& program) {
 }
 
 }  // namespace
+
+// A commit then waits for the slower of the two disks, and not for both in turn. It is off by
+// default, because a primary that loses power and starts without an agent is replaced and needs a
+// base backup, and because no independent fault campaign has tested it. Turn it on where flushes
+// dominate a commit's latency and every node has an agent. See journal/parallel-flush.md.
+CLI::Option* add_parallel_flush_flag(CLI::App& command, bool& has_parallel_flush) {
+  return command.add_flag(
+      "--parallel-flush,!--no-parallel-flush", has_parallel_flush,
+      "Whether a PostgreSQL primary sends WAL during its own flush (default: it does not)");
+}
 
 void add_stream_options(CLI::App& command, CreateStreamRequest& request) {
   command.add_option("--log-host", request.log_host,

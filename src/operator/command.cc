@@ -1,6 +1,7 @@
 #include "operator/command.h"
 
 #include "base/check.h"
+#include "registry/feature_level.h"
 
 namespace walwitness {
 namespace {
@@ -9,6 +10,23 @@ constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxWitnessConflictCount = 8;
 
 }  // namespace
+
+Status check_parallel_flush(const ClusterState& cluster, const Configuration& configuration) {
+  if (!configuration.has_parallel_flush) return {};
+  if (configuration.database == DatabaseKind::kNative) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--parallel-flush is for PostgreSQL; the primary of stream {} always sends "
+                      "its log during its own flush",
+                      configuration.stream);
+  }
+  if (has_external_leader(configuration)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stream {} cannot have --parallel-flush, because Patroni would rewind a "
+                      "former primary without comparing its WAL",
+                      configuration.stream);
+  }
+  return cluster.check_feature_level(configuration, kFeatureLevelOf040);
+}
 
 Command::Command(const ControlContext& context, const OperatorOptions& options)
     : context_(context),

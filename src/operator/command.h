@@ -8,6 +8,9 @@ namespace walwitness {
 /// Returns true if a repetition of the request that failed with `error` can succeed.
 bool is_transient(const Error& error);
 
+/// Fails if `configuration` has the parallel flush, and its stream or the cluster cannot.
+Status check_parallel_flush(const ClusterState& cluster, const Configuration& configuration);
+
 /// One running operator command. Destruction abandons it. The callback that a command receives at
 /// its creation is invoked once, and may destroy the command.
 class Command {

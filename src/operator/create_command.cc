@@ -24,7 +24,7 @@ class CreateCommand final : public Command {
     }
     // Only a database that chooses its own system_id can have had a stream of another name.
     const bool is_native = request_.database == DatabaseKind::kNative;
-    const std::vector prefixes = {kNodeKeyPrefix, kDrainKeyPrefix, kLeaderKey,
+    const std::vector prefixes = {kNodeKeyPrefix, kDrainKeyPrefix, kLeaderKey, kControllerKeyPrefix,
                                   kStreamKeyPrefix + (is_native ? request_.stream : "")};
     read_cluster(cluster_, prefixes, [this](const Status& status) {
       if (!status) return handle_error(status.error());
@@ -54,13 +54,15 @@ class CreateCommand final : public Command {
                       .retention_cap_bytes = request_.retention_cap_bytes,
                       .require_replica = request_.require_replica,
                       .settings = request_.settings,
-                      .witness_count = request_.witness_count};
+                      .witness_count = request_.witness_count,
+                      .has_parallel_flush = request_.has_parallel_flush};
     ASSIGN_OR_RETURN(configuration_.primary,
                      get_registered_member(cluster_, request_.stream, request_.primary));
     for (const std::string& replica : request_.replicas) {
       ASSIGN_OR_RETURN(configuration_.replicas.emplace_back(),
                        get_registered_member(cluster_, request_.stream, replica));
     }
+    RETURN_IF_ERROR(check_parallel_flush(cluster_, configuration_));
     return validate_configuration(configuration_);
   }
 

@@ -19,7 +19,7 @@ class EditCommand : public Command {
     cluster_ = {};
     read_cluster(cluster_,
                  {kNodeKeyPrefix, kStreamKeyPrefix + name_, kRecoveryKey, kShutdownKeyPrefix,
-                  kLeaderKey, kClusterKey},
+                  kLeaderKey, kClusterKey, kControllerKeyPrefix},
                  [this](const Status& status) {
                    if (!status) return fail(status.error());
                    if (const Status current = cluster_.check_no_rollback(); !current)
@@ -93,9 +93,14 @@ class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
 
   Result<bool> apply_request(Configuration& active) const {
     const auto values = std::tie(active.retention_cap_bytes, active.require_replica,
-                                 active.settings, active.witness_count);
+                                 active.settings, active.witness_count, active.has_parallel_flush);
     const std::tuple previous_values(active.retention_cap_bytes, active.require_replica,
-                                     active.settings, active.witness_count);
+                                     active.settings, active.witness_count,
+                                     active.has_parallel_flush);
+    if (request_.has_parallel_flush) {
+      active.has_parallel_flush = *request_.has_parallel_flush;
+      RETURN_IF_ERROR(check_parallel_flush(cluster_, active));
+    }
     active.witness_count = request_.witness_count.value_or(active.witness_count);
     active.retention_cap_bytes = request_.retention_cap_bytes.value_or(active.retention_cap_bytes);
     active.require_replica = request_.require_replica.value_or(active.require_replica);

@@ -38,6 +38,7 @@ struct CreateStreamRequest {
   DatabaseKind database = DatabaseKind::kNative;
   std::map<std::string, std::string> settings;
   uint64_t witness_count = 1;
+  bool has_parallel_flush = false;
 };
 
 /// Fields without a value stay unchanged.
@@ -49,6 +50,7 @@ struct SetStreamRequest {
   /// By the name of a database node. See protocol/failover_policy.h.
   std::map<std::string, uint32_t> priorities;
   std::optional<uint64_t> witness_count;
+  std::optional<bool> has_parallel_flush;
 };
 
 struct PromoteRequest {

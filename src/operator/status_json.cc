@@ -99,6 +99,8 @@ Json convert_stream(const StreamSummary& stream) {
           {"retention_cap_bytes", active.retention_cap_bytes},
           {"effective_cap_bytes", status.effective_cap_bytes},
           {"require_replica", active.require_replica},
+          {"has_parallel_flush", active.has_parallel_flush},
+          {"parallel_flush_problem", status.parallel_flush_problem},
           {"is_throttled", !status.throttle_reason.empty()},
           {"throttle_reason", status.throttle_reason},
           {"is_protected", status.unprotected_reason.empty()},

@@ -115,6 +115,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     add_note("has a distant log host", stream.latency_problem);
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
+    add_note("does not flush in parallel", stream.status.parallel_flush_problem);
     for (const auto& [node, progress] : stream.agent_progress)
       add_note("needs a repair of " + node, progress);
     for (const auto& [node, reason] : stream.pending_restarts)

@@ -1,6 +1,7 @@
 import contextlib
 import os
 import re
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -115,3 +116,14 @@ def start_postgres(start_lab):
     yield start
     for workload in workloads:
         workload.stop_threads()
+
+
+@pytest.fixture
+def start_slow_postgres(start_postgres, server_directory, monkeypatch):
+    """Like start_postgres, with slow_calls.c in every server."""
+    library_path = server_directory / "slow_calls.so"
+    source_path = Path(__file__).with_name("slow_calls.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    server_directory.chmod(0o755)
+    monkeypatch.setenv("LD_PRELOAD", str(library_path))
+    return start_postgres

@@ -42,6 +42,11 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   return CALL_NEXT(pread, descriptor, buffer, size, offset);
 }
 
+ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
+  wait_for_removal("slow_pwrite");
+  return CALL_NEXT(pwrite, descriptor, buffer, size, offset);
+}
+
 int fsync(int descriptor) {
   wait_for_removal("slow_fsync");
   return CALL_NEXT(fsync, descriptor);

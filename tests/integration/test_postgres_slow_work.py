@@ -4,12 +4,8 @@ import contextlib
 import os
 import signal
 import socket
-import subprocess
 import time
 from concurrent import futures
-from pathlib import Path
-
-import pytest
 
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, wait_until
 from postgres_lab import retry_sql
@@ -19,17 +15,6 @@ from postgres_rejoin import run_rejoin
 PROMOTION_SECONDS = 7
 RECOVERY_SECONDS = 24
 LOGIN_SECONDS = 22
-
-
-@pytest.fixture
-def start_slow_postgres(start_postgres, server_directory, monkeypatch):
-    """Like start_postgres, with slow_calls.c in every server."""
-    library_path = server_directory / "slow_calls.so"
-    source_path = Path(__file__).with_name("slow_calls.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-    server_directory.chmod(0o755)
-    monkeypatch.setenv("LD_PRELOAD", str(library_path))
-    return start_postgres
 
 
 @contextlib.contextmanager

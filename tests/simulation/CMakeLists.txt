@@ -30,4 +30,6 @@ foreach(first_seed 1 51 101)
 endforeach()
 add_test(NAME Simulator.PostgresObjectStore
          COMMAND walwitness-simulator --postgres --object-store --seeds 1..50 --jobs 1)
+add_test(NAME Simulator.PostgresParallelFlush
+         COMMAND walwitness-simulator --postgres --parallel-flush --seeds 1..100 --jobs 1)
 add_test(NAME Simulator.MutationsApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --dry-run)

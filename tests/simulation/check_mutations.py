@@ -92,6 +92,7 @@ def find_failure(
     command += ["--postgres"] * name.startswith("postgres_")
     command += ["--separate-markers"] * name.endswith("_empty_record")
     command += ["--returning-witnesses"] * name.endswith("_orphan")
+    command += ["--parallel-flush"] * name.startswith("postgres_parallel_")
     command += ["--short-history"] * name.endswith("_history")
     command += ["--object-store"] * ("offload_" in name)
     command += ["--reuse-hosts"] * (name == "witness_history_truncation")

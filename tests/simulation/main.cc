@@ -55,14 +55,15 @@ Status run_seed_range(ProgramOptions options) {
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
   return make_error(ErrorCode::kDataLoss,
-                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}{}",
+                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}{}{}",
                     result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "",
                     options.simulation.has_separate_markers ? " --separate-markers" : "",
                     options.simulation.has_short_history ? " --short-history" : "",
                     options.simulation.uses_object_store ? " --object-store" : "",
                     options.simulation.reuses_hosts ? " --reuse-hosts" : "",
-                    options.simulation.has_returning_witnesses ? " --returning-witnesses" : "");
+                    options.simulation.has_returning_witnesses ? " --returning-witnesses" : "",
+                    options.simulation.has_parallel_flush ? " --parallel-flush" : "");
 }
 
 void add_options(CLI::App& program) {
@@ -104,6 +105,10 @@ void add_options(CLI::App& program) {
   program
       .add_flag("--returning-witnesses", options->simulation.has_returning_witnesses,
                 "Lets witnesses that are lost with the primary return after the override")
+      ->needs("--postgres");
+  program
+      .add_flag("--parallel-flush", options->simulation.has_parallel_flush,
+                "Makes the primary send WAL before its flush, and crashes its backends too")
       ->needs("--postgres");
   program
       .add_flag("--separate-markers", options->simulation.has_separate_markers,

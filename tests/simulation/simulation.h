@@ -17,6 +17,8 @@ struct SimulationOptions {
   bool has_returning_witnesses = false;
   /// The log hosts offload lagging log to a store that has faults of its own.
   bool uses_object_store = false;
+  /// A PostgreSQL primary sends WAL before its flush, and its backends crash too.
+  bool has_parallel_flush = false;
 };
 
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.

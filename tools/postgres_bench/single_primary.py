@@ -6,9 +6,11 @@ The variants alternate in short turns, because a disk's latency drifts within se
   receivewal  `pg_receivewal --synchronous` and no module; the standbys stream from the primary
   on          a log host, from which the standbys stream, and the module
   off         the same with walwitness.confirm_reads = off
+  parallel    as `on`, with --parallel-flush and the module in shared_preload_libraries
 
 Prints one line of FIELD=NUMBER for each combination of the listed values. A variant's field is its
 transactions per second, times are in ms, and over_NAME is `on` divided by that variant.
+parallel_over_NAME is the same for `parallel`.
 """
 
 import argparse
@@ -89,7 +91,7 @@ class Testbed:
 
         def prepare_primary(kind: str) -> None:
             primary = self._primaries[kind]
-            is_preloaded = kind == "on" and arguments.shared_preload
+            is_preloaded = kind == "parallel" or (kind == "on" and arguments.shared_preload)
             libraries = f"{self._directory}/walwitness.so" if is_preloaded else ""
             primary.start_server(cleanup, **SETTINGS, shared_preload_libraries=libraries)
             primary.run_query("INSERT INTO account SELECT generate_series(1, 200000)")
@@ -106,16 +108,17 @@ class Testbed:
             cleanup.enter_context(relay_machine.run_server(
                 BUILD_DIRECTORY / "postgres_bench/delay-relay", f"--round-trip-us={round_trip_us}",
                 *(primary.port for primary in self._primaries.values())))
-        if "on" in kinds:
+        if attached_kinds := kinds & {"on", "parallel"}:
             flags = ["--capacity=1GiB", *arguments.witness_flags.split()]
             deployment.start_log_host(log_machine, flags)
-            deployment.attach_primary(self._primaries["on"])
+            for kind in attached_kinds:
+                deployment.attach_primary(self._primaries[kind], kind == "parallel")
         self._received_directories = cleanup.enter_context(use_pg_receivewal(
             [self._primaries["receivewal"]] if "receivewal" in kinds else [], log_machine))
 
     @staticmethod
     def _get_kind(variant: str) -> str:
-        return variant if variant in ("alone", "receivewal") else "on"
+        return variant if variant in ("alone", "receivewal", "parallel") else "on"
 
     def _release_space(self, primary: Primary) -> None:
         primary.wait_for_replay()
@@ -138,8 +141,8 @@ class Testbed:
                 self._release_space(primary)
         for name, turns in results.items():
             median_ms = find_percentile(turns.latencies, 50)
-            flush_count = 0 if load.workload == "read" else 1 if name == "alone" else 2
-            if median_ms * 1000 < flush_count * self._flush_us:
+            flush_count = 1 if name in ("alone", "parallel") else 2
+            if load.workload != "read" and median_ms * 1000 < flush_count * self._flush_us:
                 raise RuntimeError(f"variant {name} has p50={median_ms} ms, so flush_delay.c "
                                    "misses a call that makes data durable")
         return results
@@ -149,8 +152,9 @@ def format_results(results: dict[str, Turns]) -> Iterator[str]:
     figures: dict[str, float] = {}
     for name, turns in results.items():
         figures |= turns.collect_figures(name)
-    for name in results.keys() - {"on"} if "on" in results else ():
-        figures[f"over_{name}"] = figures["on"] / figures[name]
+    for dividend, prefix in (("on", "over"), ("parallel", "parallel_over")):
+        for name in results.keys() - {dividend, "parallel"} if dividend in results else ():
+            figures[f"{prefix}_{name}"] = figures[dividend] / figures[name]
     total, _, steal = map(sum, zip(*(turns.cpu_times for turns in results.values())))
     figures["steal"] = 100 * steal / total
     yield " ".join(f"{name}={value:.{0 if value >= 100 else 2}f}"

@@ -81,10 +81,11 @@ class Deployment:
         wait_until(lambda: LOG_HOST_NAME in self._run_command("status", check=False),
                    "the log host registers")
 
-    def attach_primary(self, primary: Primary) -> None:
+    def attach_primary(self, primary: Primary, has_parallel_flush: bool = False) -> None:
         flags = [f"--primary={primary.name}={primary.replication_host}:{primary.port}"]
         flags += [f"--standby={name}={HOST}:{port}" for name, port in primary.standby_ports.items()]
         flags += [] if primary.standby_ports else ["--no-require-replica"]
         flags += [f"--log-host={LOG_HOST_NAME}", f"--module={self._module_path}"]
+        flags += ["--parallel-flush"] if has_parallel_flush else []
         self._run_command("postgres", "attach", primary.name, *flags)
         primary.wait_for_standby()

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "io/socket_address.h"
+#include "operator/command.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands/attachment.h"
 #include "postgres_control/node/conninfo.h"
@@ -71,10 +72,16 @@ Result<Configuration> build_configuration(const ClusterState& cluster,
   Configuration configuration{.stream = request.stream.stream,
                               .database = DatabaseKind::kPostgres,
                               .primary = request.primary.member,
-                              .settings = request.stream.settings};
+                              .settings = request.stream.settings,
+                              .has_parallel_flush = request.stream.has_parallel_flush};
   for (const auto& standby : request.standbys) configuration.replicas.push_back(standby.member);
   RETURN_IF_ERROR(validate_configuration(configuration));
   RETURN_IF_ERROR(validate_postgres_configuration(configuration));
+  RETURN_IF_ERROR(check_parallel_flush(cluster, configuration));
+  if (configuration.has_parallel_flush && request.options.module.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--parallel-flush needs the module; omit --no-module");
+  }
   if (request.stream.require_replica && request.standbys.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "commits would wait for a standby; pass --standby or --no-require-replica");
@@ -100,6 +107,11 @@ Result<Configuration> build_configuration(const ClusterState& cluster,
                         "stream {0} has witness_count={1}; run 'walwitness stream set {0} "
                         "--witnesses {2}'",
                         active.stream, active.witness_count, request.stream.witness_count);
+    }
+    if (configuration.has_parallel_flush && !active.has_parallel_flush) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "stream {0} exists; run 'walwitness stream set {0} --parallel-flush'",
+                        active.stream);
     }
     return active;
   }

@@ -57,7 +57,7 @@ ServerSettings make_standby_settings(const Configuration& active, const std::str
 }
 
 Deployment::Deployment(World& seed_world, Report& seed_report, bool uses_two_witnesses,
-                       bool uses_object_store)
+                       bool uses_object_store, bool has_parallel_flush)
     : world(seed_world),
       report(seed_report),
       operator_process(world.add_machine("operator").start_process()) {
@@ -76,7 +76,7 @@ Deployment::Deployment(World& seed_world, Report& seed_report, bool uses_two_wit
       std::bind_front(&Deployment::handle_registry_change, this);
   if (uses_object_store) store.emplace(world, report, /*typical_log_bytes=*/kWalSegmentBytes / 4);
   supervise_nodes();
-  create_stream(uses_two_witnesses || random.draw_bool() ? 2 : 1);
+  create_stream(uses_two_witnesses || random.draw_bool() ? 2 : 1, has_parallel_flush);
 }
 
 Deployment::~Deployment() {
@@ -127,7 +127,7 @@ ReconfigurationOptions Deployment::make_options(Process& process) const {
   return options;
 }
 
-void Deployment::create_stream(uint64_t witness_count) {
+void Deployment::create_stream(uint64_t witness_count, bool has_parallel_flush) {
   EventLoop& loop = operator_process.get_loop();
   witnesses = &operator_process.own(std::make_unique<NodeClient>(loop, DriverFactories{}));
   operator_ =
@@ -138,6 +138,7 @@ void Deployment::create_stream(uint64_t witness_count) {
                                              }}));
   CreateStreamRequest request{.stream = kPostgresStream, .database = DatabaseKind::kPostgres};
   request.witness_count = witness_count;
+  request.has_parallel_flush = has_parallel_flush;
   for (const PostgresNode* node : list_nodes(kDatabase)) {
     (request.primary.empty() ? request.primary : request.replicas.emplace_back()) =
         node->get_name();
@@ -155,6 +156,7 @@ void Deployment::handle_registry_change(const RegistryEntry& entry) {
   report.add_trace("registry: term={} revision={} primary={} witness={} mirrors={} pending={}",
                    active.term, active.revision, active.primary.name, active.witness.name,
                    active.mirrors.size(), record.pending ? record.pending->cause : "");
+  oracle.record_claim(record.claimed_term);
   if (active.term != previous.term) {
     report.add_count("total: terms");
     oracle.record_activation(active.term, allows_data_loss && kDataLossLsnField.has_value(active));

@@ -40,7 +40,8 @@ struct PostgresNode {
 /// One stream on the production witnesses, controllers and commands, with models of PostgreSQL.
 class Deployment {
  public:
-  Deployment(World& world, Report& report, bool uses_two_witnesses, bool uses_object_store = false);
+  Deployment(World& world, Report& report, bool uses_two_witnesses, bool uses_object_store = false,
+             bool has_parallel_flush = false);
   ~Deployment();
 
   /// Returns nullptr for an unknown name.
@@ -74,7 +75,7 @@ class Deployment {
  private:
   PostgresNode& add_node(PostgresNode::Type type, const std::string& name, size_t zone_index);
   void add_databases(size_t zone_count);
-  void create_stream(uint64_t witness_count);
+  void create_stream(uint64_t witness_count, bool has_parallel_flush);
   void handle_registry_change(const RegistryEntry& entry);
   void supervise_nodes();
   void start_node(PostgresNode& node);

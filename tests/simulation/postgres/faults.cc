@@ -64,6 +64,10 @@ void PostgresFaults::inject_fault() {
   if (!is_running_ || !node.is_running()) return;
   std::vector<Fault> faults = list_process_faults();
   if (node.type == kDatabase && random_.draw_bool()) faults = list_server_faults();
+  if (deployment_.record.active.has_parallel_flush && node.type == kDatabase &&
+      !node.server->recovery && random_.draw_bool(0.4)) {
+    faults = list_unflushed_wal_faults();
+  }
   if (node.type != kController && has_recovered() && random_.draw_bool(0.3)) {
     faults = list_damage_faults();
   }
@@ -151,6 +155,45 @@ std::vector<PostgresFaults::Fault> PostgresFaults::list_server_faults() {
           {"segment switch", [](PostgresNode& node) {
              if (!node.server->recovery) node.server->insert_record({WalRecord::Kind::kSwitch});
            }}};
+}
+
+/// A stall of the disk lets the witnesses get WAL that the primary has not flushed at the crash.
+std::vector<PostgresFaults::Fault> PostgresFaults::list_unflushed_wal_faults() {
+  const auto after_stall = [this](const std::function<void(PostgresNode&)>& inject) {
+    return [this, inject](PostgresNode& node) {
+      const Duration stall = random_.draw_duration({{}, 300ms});
+      node.behavior.disk_resume_time = world_.get_time() + stall + 1ms;
+      node.server->commit_row(100);
+      world_.schedule(stall, [&node, inject, process = node.process] {
+        if (process->is_alive() && !process->is_paused()) inject(node);
+      });
+    };
+  };
+  std::vector<Fault> faults = {
+      {"backend crash", after_stall([](PostgresNode& node) {
+         node.process->run_in_process([&] { node.server->crash_backend(); });
+       })},
+      {"crash with unflushed WAL", after_stall([this](PostgresNode& node) { stop_node(node); })}};
+  // Without an agent, such a primary is like one with an old disk, and needs a standby.
+  const auto lose_unflushed_wal = [this](PostgresNode& node) {
+    const bool has_standby = has_recovered();
+    stop_node(node);
+    if (!has_standby) return;
+    record_damage(node);
+    deployment_.report.add_count("total: records lost", node.files->sent_records.size());
+    node.files->sent_records.clear();
+  };
+  faults.push_back({"loss of unflushed WAL", after_stall(lose_unflushed_wal)});
+  faults.push_back({"power loss of the primary and its witnesses",
+                    after_stall([this, lose_unflushed_wal](PostgresNode& node) {
+                      lose_unflushed_wal(node);
+                      for (const Member& witness : list_witnesses(deployment_.record.active)) {
+                        PostgresNode& host = *deployment_.find_node(witness.name);
+                        host.machine.lose_power();
+                        stop_node(host);
+                      }
+                    })});
+  return faults;
 }
 
 void PostgresFaults::record_damage(const PostgresNode& node) {

@@ -19,6 +19,7 @@ class PostgresFaults {
 
   std::vector<Fault> list_process_faults();
   std::vector<Fault> list_server_faults();
+  std::vector<Fault> list_unflushed_wal_faults();
   std::vector<Fault> list_damage_faults();
   void schedule_fault();
   void inject_fault();

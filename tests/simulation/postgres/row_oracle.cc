@@ -9,8 +9,9 @@ void RowOracle::record_activation(Term term, bool allows_data_loss) {
   confirmed_row_ = 0;
 }
 
-uint64_t RowOracle::create_row(uint64_t parent_row) {
-  rows_.push_back({parent_row, active_term_});
+uint64_t RowOracle::create_row(uint64_t parent_row, Term witness_term) {
+  rows_.push_back(
+      {parent_row, active_term_, witness_term != Term{} && witness_term == active_term_});
   return get_newest_row();
 }
 
@@ -42,6 +43,10 @@ void RowOracle::check_replay(const std::string& node, uint64_t last_row, uint64_
   if (rows_.at(row).parent_row != last_row) {
     report_.add_violation("divergence", "{} applied row {} after row {}, expected after row {}",
                           node, row, last_row, rows_[row].parent_row);
+  }
+  if (rows_[row].is_flush_required && rows_[row].term == claimed_term_) {
+    report_.add_violation("unflushed_row", "{} applied row {} before the primary flushed it", node,
+                          row);
   }
   if (is_visible) confirm_row(node, row);
 }

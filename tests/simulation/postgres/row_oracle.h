@@ -15,7 +15,10 @@ class RowOracle {
 
   /// After a term with `allows_data_loss`, any earlier row may be missing.
   void record_activation(Term term, bool allows_data_loss);
-  uint64_t create_row(uint64_t parent_row);
+  void record_claim(Term term) { claimed_term_ = term; }
+  /// The row's commit waits for a witness of `witness_term`.
+  uint64_t create_row(uint64_t parent_row, Term witness_term = {});
+  void record_flush(uint64_t row) { rows_.at(row).is_flush_required = false; }
   /// A client was told of the commit, which a witness of `witness_term` has released.
   void check_acknowledgement(const std::string& node, uint64_t row, Term witness_term);
   /// With `is_visible`, the row came from a witness, so that clients of the standby may read it.
@@ -34,11 +37,14 @@ class RowOracle {
     uint64_t parent_row = 0;
     /// The active term when the row was written.
     Term term;
+    /// The primary of `term` has not flushed it, so no standby may get it before a seal.
+    bool is_flush_required = false;
   };
 
   Report& report_;
   std::vector<Row> rows_{1};
   Term active_term_;
+  Term claimed_term_;
   Term data_loss_term_;
   uint64_t confirmed_row_ = 0;
   std::set<TimelineId> timelines_;

@@ -1,5 +1,6 @@
 #include "tests/simulation/postgres/server.h"
 
+#include "postgres/witness_list.h"
 #include "tests/simulation/postgres/recovery.h"
 #include "tests/simulation/postgres/session.h"
 
@@ -19,13 +20,14 @@ Server::Server(Process& server_process, Report& seed_report, RowOracle& row_orac
       position(files.checkpoint),
       flush_timer_(loop.create_timer([this] { flush_records(); })) {
   if (files.is_standby) {
+    files.sent_records.clear();
     recovery = std::make_unique<Recovery>(*this);
   } else {
     const ClusterMetadata history = files.wal.get_history(position.timeline);
     while (const std::optional<WalRecord> record = files.wal.read_record(history, position)) {
       if (record->kind == WalRecord::Kind::kRow) position.last_row = record->value;
     }
-    last_inserted_row_ = position.last_row;
+    write_sent_records();
   }
   auto on_accept = [this](std::unique_ptr<Connection> connection) {
     sessions.remove_if(std::mem_fn(&Session::is_closed));
@@ -55,26 +57,68 @@ void Server::run_after(Duration delay, Task task) {
 }
 
 void Server::insert_record(WalRecord record, Task on_flushed) {
+  if (unflushed_records_.empty()) {
+    insert_position_ = position;
+    std::erase_if(buffers.segments, [&](const auto& file) {
+      return file.first.first < get_segment_lsn(position.lsn);
+    });
+  }
+  buffers.write_record(insert_position_, record);
   unflushed_records_.emplace_back(record, std::move(on_flushed));
   if (!flush_timer_->is_started()) flush_timer_->start(draw_disk_delay(behavior.flush_latency));
 }
 
+void Server::write_record(const WalRecord& record) {
+  files.wal.write_record(position, record);
+  if (record.kind != WalRecord::Kind::kRow) return;
+  position.last_row = record.value;
+  oracle.record_flush(record.value);
+}
+
+void Server::back_up_buffers() {
+  files.sent_records.clear();
+  for (const auto& [record, on_flushed] : unflushed_records_) files.sent_records.push_back(record);
+}
+
+void Server::write_sent_records() {
+  report.add_count("total: records written back", files.sent_records.size());
+  for (const WalRecord& record : std::exchange(files.sent_records, {})) write_record(record);
+  last_inserted_row_ = position.last_row;
+}
+
+void Server::crash_backend() {
+  for (Session& session : sessions) session.close();
+  flush_timer_->cancel();
+  unflushed_records_.clear();
+  waiting_commits_.clear();
+  confirmation_ = {};
+  write_sent_records();
+  // The checkpoint at the end of recovery.
+  write_record({.size = 114});
+}
+
 void Server::flush_records() {
+  files.sent_records.clear();
   for (const auto& [record, on_flushed] : std::exchange(unflushed_records_, {})) {
-    files.wal.write_record(position, record);
-    if (record.kind == WalRecord::Kind::kRow) position.last_row = record.value;
+    write_record(record);
     on_flushed();
   }
+  release_commits(confirmation_.first, confirmation_.second);
   wake_senders();
 }
 
 void Server::commit_row(size_t record_bytes) {
-  const uint64_t row = last_inserted_row_ = oracle.create_row(last_inserted_row_);
+  const uint64_t row = last_inserted_row_ = oracle.create_row(
+      last_inserted_row_, postgres::parse_witness_list(settings["synchronous_standby_names"]).term);
   insert_record({WalRecord::Kind::kRow, row, record_bytes},
                 [this, row] { waiting_commits_.emplace_back(position.lsn, row); });
+  for (Session& session : sessions) {
+    if (session.sends_early()) session.send_wal();
+  }
 }
 
 void Server::release_commits(Lsn flush_lsn, Term term) {
+  confirmation_ = std::max(confirmation_, {flush_lsn, term});
   while (!waiting_commits_.empty() && waiting_commits_.front().first <= flush_lsn) {
     oracle.check_acknowledgement(get_name(), waiting_commits_.front().second, term);
     waiting_commits_.pop_front();

@@ -24,6 +24,9 @@ struct ServerFiles {
   ServerSettings settings;
   /// restart_lsn by name.
   std::map<std::string, Lsn> slots;
+  /// Those that were sent before their flush. The postmaster's write-back or the agent appends them
+  /// to `wal` before a recovery, unless a fault clears them.
+  std::vector<WalRecord> sent_records;
 };
 
 /// What the scenario and the faults decide. It outlives a server's process.
@@ -63,6 +66,14 @@ class Server {
   /// Requires a primary. Calls `on_flushed` once the record is durable, which is `position` then.
   void insert_record(WalRecord record, Task on_flushed = [] {});
   void commit_row(size_t record_bytes);
+  /// Returns the end of the WAL in `buffers`, or of the flushed WAL if they hold no more.
+  Lsn get_insert_lsn() const {
+    return unflushed_records_.empty() ? position.lsn : insert_position_.lsn;
+  }
+  /// A WAL sender has sent all of `buffers`.
+  void back_up_buffers();
+  /// Requires a primary. Ends all sessions and loses the buffers, but keeps the incarnation.
+  void crash_backend();
   /// A WAL sender whose synchronous_standby_names lists a witness of `term` has its report.
   void release_commits(Lsn flush_lsn, Term term);
   /// Removes the segments that neither the new checkpoint nor a slot needs.
@@ -84,6 +95,8 @@ class Server {
   ServerSettings settings;
   /// The end of the flushed log on a primary, and of the replayed log on a standby.
   WalPosition position;
+  /// Has the WAL from `position` to get_insert_lsn.
+  WalDirectory buffers;
   /// nullptr on a primary.
   std::unique_ptr<Recovery> recovery;
   std::list<Session> sessions;
@@ -92,10 +105,15 @@ class Server {
 
  private:
   void flush_records();
+  void write_record(const WalRecord& record);
+  void write_sent_records();
 
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Timer> flush_timer_;
   std::vector<std::pair<WalRecord, Task>> unflushed_records_;
+  WalPosition insert_position_;
+  /// The highest report of a witness, and its term.
+  std::pair<Lsn, Term> confirmation_;
   /// The end and the row of each commit that waits for a witness.
   std::deque<std::pair<Lsn, uint64_t>> waiting_commits_;
   uint64_t last_inserted_row_ = 0;

@@ -1,5 +1,6 @@
 #include "tests/simulation/postgres/session.h"
 
+#include "postgres/module_protocol.h"
 #include "tests/simulation/postgres/sql_text.h"
 
 namespace walwitness::simulation {
@@ -52,6 +53,8 @@ void Session::process_input() {
 void Session::handle_startup_packet(std::string_view body) {
   postgres::StartupPacket packet = postgres::parse_startup_packet(body).value();
   application_name_ = packet.parameters["application_name"];
+  has_parallel_flush_ =
+      contains_text(packet.parameters["options"], postgres::kParallelFlushSetting);
   sender_timeout_ = contains_text(packet.parameters["options"], "wal_sender_timeout=5s") ? 5s : 60s;
   for (const auto& [name, value] : {std::pair{"server_version", kServerVersion},
                                     {"in_hot_standby", server_.recovery ? "on" : "off"}}) {

@@ -21,6 +21,9 @@ class Session {
   /// Returns true if it streams, and its own synchronous_standby_names lists it.
   bool is_synchronous() const;
 
+  /// Returns true if it streams to a witness that has asked for the parallel flush.
+  bool sends_early() const { return has_parallel_flush_ && is_synchronous(); }
+
   void schedule_reload();
   void send_wal();
   /// Delays the next statement, as a stopped process does.
@@ -50,6 +53,7 @@ class Session {
   // In wal_sender.cc.
   void run_replication_command(const postgres::ReplicationCommand& command);
   void start_replication(const postgres::ReplicationCommand& command);
+  void send_buffered_wal();
   void handle_copy_data(std::string_view body);
   void finish_replication();
 
@@ -69,6 +73,9 @@ class Session {
 
   TimelineId send_timeline_ = 0;
   Lsn send_lsn_;
+  bool has_parallel_flush_ = false;
+  /// The end of the log in the last XLogData.
+  Lsn reported_flush_lsn_;
   bool has_sent_copy_done_ = false;
   std::string slot_;
   TimePoint reply_time_;

@@ -23,7 +23,8 @@ class PostgresSimulation {
   PostgresSimulation(uint64_t seed, SimulationOptions options)
       : world_(seed),
         report_(world_, options.is_tracing),
-        deployment_(world_, report_, options.uses_two_witnesses, options.uses_object_store),
+        deployment_(world_, report_, options.uses_two_witnesses, options.uses_object_store,
+                    options.has_parallel_flush),
         has_separate_markers_(options.has_separate_markers),
         faults_(deployment_, options.has_returning_witnesses) {
     for (PostgresNode* node : deployment_.list_nodes(kDatabase)) {

@@ -86,9 +86,27 @@ void Session::send_wal() {
     connection_->send_copy(
         encode_message('d', postgres::encode_wal_header(send_lsn_, end_lsn) + *bytes));
     send_lsn_ = message_end_lsn;
+    reported_flush_lsn_ = end_lsn;
   }
+  if (has_parallel_flush_ && timeline_end_lsn == kMaxLsn) send_buffered_wal();
   has_sent_copy_done_ = send_lsn_ >= timeline_end_lsn;
   if (has_sent_copy_done_) connection_->send_copy(encode_message('c', ""));
+}
+
+/// As the module's early_sender.cc. Requires that all flushed WAL is sent.
+void Session::send_buffered_wal() {
+  const Lsn flush_lsn = server_.position.lsn;
+  const Lsn end_lsn = sends_early() ? server_.get_insert_lsn() : flush_lsn;
+  std::string bytes;
+  if (send_lsn_ < end_lsn && get_segment_lsn(send_lsn_) == get_segment_lsn(end_lsn)) {
+    bytes = server_.buffers.read_bytes(send_timeline_, send_lsn_, end_lsn - send_lsn_).value();
+    server_.back_up_buffers();
+    server_.report.add_count("total: early messages");
+  }
+  if (std::exchange(reported_flush_lsn_, flush_lsn) == flush_lsn && bytes.empty()) return;
+  connection_->send_copy(
+      encode_message('d', postgres::encode_wal_header(send_lsn_, flush_lsn) + bytes));
+  send_lsn_ += bytes.size();
 }
 
 void Session::handle_copy_data(std::string_view body) {

@@ -68,6 +68,7 @@ def add_up_arguments(parser: ArgumentParser) -> None:
     add("--object-store-endpoint", metavar="URL", help="for an S3 server other than AWS's")
     add("--no-auto-failover", action="store_true", help="leave failover to the operator")
     add("--agents", action="store_true", help="keep each PostgreSQL node running with an agent")
+    add("--parallel-flush", action="store_true", help="send PostgreSQL's WAL during its flush")
     add("--tls", action="store_true", help="use mutual TLS on every link, also PostgreSQL's")
     for role in ("database", "replica", "witness"):
         text = f"keep {role} data in a temporary subdirectory of DIR, such as /dev/shm"

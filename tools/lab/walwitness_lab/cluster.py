@@ -54,6 +54,8 @@ def create_lab(directory: Path, options: Options) -> Lab:
         raise LabError("etcd is not on PATH; install the package etcd-server")
     if options.agents and options.database != "postgres":
         raise LabError("--agents needs --database postgres")
+    if options.parallel_flush and options.database != "postgres":
+        raise LabError("--parallel-flush needs --database postgres")
     if options.log_hosts < options.witnesses:
         raise LabError(f"--witnesses {options.witnesses} needs as many --log-hosts")
     options.proxy_all_links |= not can_cut_direct_links()

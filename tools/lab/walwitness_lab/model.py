@@ -52,6 +52,7 @@ class Options:
     witnesses: int = 1
     object_store: str | None = None
     object_store_endpoint: str | None = None
+    parallel_flush: bool = False
 
 
 @dataclass

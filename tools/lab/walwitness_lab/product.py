@@ -113,6 +113,8 @@ def get_placement_flags(lab: Lab, replicas: Sequence[Node], host: Node) -> list[
     flags = [f"--log-host={host.name}"]
     if lab.options.witnesses > 1:
         flags.append(f"--witnesses={lab.options.witnesses}")
+    if lab.options.parallel_flush:
+        flags.append("--parallel-flush")
     if lab.options.stream_cap is not None:
         flags.append(f"--cap={lab.options.stream_cap}")
     if not replicas:
