@@ -79,6 +79,8 @@ struct DatabaseNodeOptions {
   LogWriterOptions writer;
   /// How long the database's clients wait for a write. It bounds the backlog of an overload.
   Duration commit_timeout = std::chrono::seconds(5);
+  /// The rack or availability zone within `zone`, whose machines can fail together. May be empty.
+  std::string failure_domain;
 };
 
 struct DatabaseNodeStatus {

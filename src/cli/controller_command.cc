@@ -6,6 +6,7 @@
 #include "cli/operator_runner.h"
 #include "io/socket_address.h"
 #include "metrics/sources.h"
+#include "protocol/colocation.h"
 #include "registry/feature_level.h"
 #include "registry/member_monitor.h"
 
@@ -20,6 +21,7 @@ struct ControllerCommandOptions {
   ServerOptions server;
   ControllerOptions controller;
   std::string metrics_address;
+  std::vector<std::string> etcd_failure_domains;
   bool is_auto_failover_disabled = false;
 };
 
@@ -36,6 +38,26 @@ std::vector<std::string> list_machine_names(const std::vector<std::string>& etcd
   return names;
 }
 
+/// Parses entries of the form HOST[:PORT]=ZONE/DOMAIN.
+Result<std::map<std::string, std::string>> parse_etcd_failure_domains(
+    const std::vector<std::string>& entries) {
+  std::map<std::string, std::string> domains;
+  for (const std::string& entry : entries) {
+    const size_t host_end = entry.find('=');
+    const std::string host = entry.substr(0, host_end);
+    const std::string domain = host_end == std::string::npos ? "" : entry.substr(host_end + 1);
+    if (host.empty() || host.find('/') != std::string::npos || domain.empty() ||
+        !validate_failure_domain(domain)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--etcd-failure-domain '{}' must be HOST[:PORT]=ZONE/DOMAIN", entry);
+    }
+    if (!domains.emplace(host, domain).second) {
+      return make_error(ErrorCode::kInvalidArgument, "--etcd-failure-domain names {} twice", host);
+    }
+  }
+  return domains;
+}
+
 Status run_controller(ControllerCommandOptions options) {
   const BackgroundLogging logging;
   const Duration timeout = options.controller.failure_timeout;
@@ -46,6 +68,10 @@ Status run_controller(ControllerCommandOptions options) {
   }
   options.controller.name = options.server.name;
   options.controller.machine_names = list_machine_names(options.server.etcd_urls);
+  options.controller.failure_domain =
+      qualify_failure_domain(options.server.zone, options.server.failure_domain);
+  ASSIGN_OR_RETURN(options.controller.registry_failure_domains,
+                   parse_etcd_failure_domains(options.etcd_failure_domains));
   options.controller.is_auto_failover_enabled = !options.is_auto_failover_disabled;
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
@@ -68,6 +94,11 @@ void add_controller_command(CLI::App& program) {
   auto options = std::make_shared<ControllerCommandOptions>();
   add_server_options(command, options->server);
   add_monitoring_option(command, options->metrics_address);
+  command
+      .add_option(
+          "--etcd-failure-domain", options->etcd_failure_domains,
+          "The failure domain of an etcd member whose machine has no other node; repeatable")
+      ->type_name("HOST[:PORT]=ZONE/DOMAIN");
   command.add_flag("--no-auto-failover", options->is_auto_failover_disabled,
                    "Leave promotion and the replacement of log hosts to the operator");
   add_duration_option(command, "--failure-timeout", options->controller.failure_timeout,

@@ -12,7 +12,7 @@ namespace {
 
 using postgres::ClusterClient;
 
-constexpr const char* kNodeSyntax = "NAME=HOST:PORT[@ZONE]";
+constexpr const char* kNodeSyntax = "NAME=HOST:PORT[@ZONE[/DOMAIN]]";
 
 void add_attach_options(CLI::App& command, postgres::AttachOptions& options) {
   CLI::Option* module = command.add_option(

@@ -53,6 +53,10 @@ void add_evacuate_command(CLI::App& program) {
   command.add_option("--zone", request->zone, "The zone that the primaries leave")
       ->type_name("ZONE");
   command
+      .add_option("--failure-domain", request->failure_domain,
+                  "Only this failure domain, which needs no --zone if its name is unique")
+      ->type_name("NAME");
+  command
       .add_option(
           "--to-zone", request->target_zone,
           "The zone of the new primaries. Alone, it selects every stream with a replica there")

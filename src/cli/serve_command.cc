@@ -85,6 +85,7 @@ Status run_witness(ServeOptions options) {
   }
   options.witness.name = options.server.name;
   options.witness.zone = options.server.zone;
+  options.witness.failure_domain = options.server.failure_domain;
   for (std::string& directory : options.witness.data_directories) {
     ASSIGN_OR_RETURN(directory, resolve_directory(directory));
   }

@@ -14,6 +14,8 @@ Status validate_options(const DatabaseNodeOptions& options) {
   RETURN_IF_ERROR(validate_name("node", options.name));
   RETURN_IF_ERROR(validate_name("stream", options.stream));
   RETURN_IF_ERROR(validate_name("zone", options.zone));
+  if (!options.failure_domain.empty())
+    RETURN_IF_ERROR(validate_name("failure domain", options.failure_domain));
   if (options.data_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "data_directory is empty");
   }
@@ -102,8 +104,13 @@ Status Node::open(Registry& registry) {
   const std::string address =
       options_.advertise_address.empty() ? server.get_address() : options_.advertise_address;
   registration_.emplace(loop_, registry, server,
-                        NodeRecord{options_.name, NodeKind::kDatabase, options_.zone, address,
-                                   options_.client_address, options_.stream},
+                        NodeRecord{.name = options_.name,
+                                   .kind = NodeKind::kDatabase,
+                                   .zone = options_.zone,
+                                   .address = address,
+                                   .client_address = options_.client_address,
+                                   .stream = options_.stream,
+                                   .failure_domain = options_.failure_domain},
                         std::bind_front(&Node::fail, this));
   verifier_.emplace(loop_, registry, options_.name, options_.stream,
                     std::bind_front(&Node::receive_verified_record, this));

@@ -101,15 +101,20 @@ void ClusterState::store_stream(StoredStream stream, const StoredStream* replace
 void ClusterState::store_node(const NodeRecord& node) {
   erase_node(node.name);
   nodes_[node.name] = node;
+  const std::string machine(get_machine_name(node.address));
+  if (!machine.empty() && !node.failure_domain.empty()) {
+    machine_domains_[{machine, node.name}] = qualify_failure_domain(node.zone, node.failure_domain);
+  }
   if (node.kind != NodeKind::kWitness) return;
   get_host(node.name).node = node;
   unregistered_hosts_.erase(node.name);
-  if (const std::string_view machine = get_machine_name(node.address); !machine.empty()) {
-    hosts_by_machine_.emplace(machine, node.name);
-  }
+  if (!machine.empty()) hosts_by_machine_.emplace(machine, node.name);
 }
 
 void ClusterState::erase_node(const std::string& name) {
+  if (const NodeRecord* node = find_node(name)) {
+    machine_domains_.erase({std::string(get_machine_name(node->address)), name});
+  }
   nodes_.erase(name);
   const auto host = hosts_.find(name);
   if (host == hosts_.end()) return;
@@ -139,11 +144,27 @@ std::set<std::string> ClusterState::list_hosts_on_machine(std::string_view addre
       const StoredStream* stored = find_stream(stream);
       const Member* witness = stored ? find_witness(stored->record.active, name) : nullptr;
       if (!witness) continue;
-      if (are_colocated(address, witness->address)) names.insert(name);
+      if (are_on_same_machine(address, witness->address)) names.insert(name);
       break;
     }
   }
   return names;
+}
+
+bool ClusterState::are_failure_domains_enabled() const {
+  // A database node only stores the domains, so its release does not matter.
+  return check_feature_level({.database = DatabaseKind::kPostgres}, kFeatureLevelOf040).has_value();
+}
+
+std::string ClusterState::get_failure_domain(const NodeRecord& node) const {
+  if (node.failure_domain.empty() || !are_failure_domains_enabled()) return "";
+  return qualify_failure_domain(node.zone, node.failure_domain);
+}
+
+std::string ClusterState::find_machine_domain(std::string_view address) const {
+  const std::string machine(get_machine_name(address));
+  const auto entry = machine_domains_.lower_bound({machine, ""});
+  return entry != machine_domains_.end() && entry->first.first == machine ? entry->second : "";
 }
 
 void ClusterState::set_draining(const std::string& host, bool is_draining) {
@@ -298,10 +319,16 @@ bool ClusterState::refresh_addresses(Configuration& configuration) const {
   bool is_changed = false;
   const auto refresh_member = [&](Member& member, NodeKind kind) {
     const NodeRecord* node = find_node(member.name);
-    if (!node || node->kind != kind || node->address == member.address) return;
+    if (!node || node->kind != kind) return;
     if (kind == NodeKind::kDatabase && node->stream != configuration.stream) return;
-    member.address = node->address;
-    is_changed = true;
+    is_changed |= std::exchange(member.address, node->address) != node->address;
+    // Witnesses and agents compare only database nodes, and controllers have the node records.
+    const std::string domain = qualify_failure_domain(node->zone, node->failure_domain);
+    if (kind == NodeKind::kDatabase && member.failure_domain != domain &&
+        are_failure_domains_enabled()) {
+      member.failure_domain = domain;
+      is_changed = true;
+    }
   };
   refresh_member(configuration.primary, NodeKind::kDatabase);
   refresh_member(configuration.witness, NodeKind::kWitness);

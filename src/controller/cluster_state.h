@@ -79,9 +79,15 @@ class ClusterState {
   const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
   const std::map<std::string, NodeRecord>& get_nodes() const { return nodes_; }
   const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
-  /// Returns the log hosts that are_colocated with `address`. After a rollback of the registry, a
-  /// witness can lack its record, and then has the address that its streams name.
+  /// Returns the log hosts that are_on_same_machine as `address`. After a rollback of the registry,
+  /// a witness can lack its record, and then has the address that its streams name.
   std::set<std::string> list_hosts_on_machine(std::string_view address) const;
+  /// False while a controller or a log host of release 0.3.0 runs, which would ignore them.
+  bool are_failure_domains_enabled() const;
+  /// Returns ZONE/NAME, or an empty string if the node names none or they are not enabled.
+  std::string get_failure_domain(const NodeRecord& node) const;
+  /// Returns the ZONE/NAME that a node on the machine of `address` names, or an empty string.
+  std::string find_machine_domain(std::string_view address) const;
 
   /// In bytes per second, averaged over a few seconds while the primary ran. 0 if it is not known.
   uint64_t get_write_rate(const std::string& stream) const;
@@ -123,7 +129,8 @@ class ClusterState {
   /// Applies check_supported_release to the record of `node`, which must have answered a request.
   Status check_node_release(const std::string& node) const;
 
-  /// Gives each member the address that it last registered. Returns true if one changed.
+  /// Gives each member the address that it last registered, and each database node its failure
+  /// domain. Returns true if one changed.
   bool refresh_addresses(Configuration& configuration) const;
 
  private:
@@ -138,6 +145,8 @@ class ClusterState {
   /// Each of hosts_ is in one of these, unless it has a loopback address.
   std::multimap<std::string, std::string, std::less<>> hosts_by_machine_;
   std::set<std::string> unregistered_hosts_;
+  /// By machine and node, for the nodes that name a failure domain.
+  std::map<std::pair<std::string, std::string>, std::string> machine_domains_;
   /// The names of the drain keys. 'access grant' writes one for every database node too.
   std::set<std::string> draining_names_;
   std::map<std::string, std::string> reserved_hosts_;

@@ -65,6 +65,7 @@ class ClusterTest : public testing::Test {
     WitnessOptions options{
         .name = name,
         .zone = get_zone(name),
+        .failure_domain = failure_domains_[name],
         .listen_address = fmt::format("{}:{}", machine.empty() ? name : machine, port),
         .data_directories = {machine.empty() ? "/data" : "/" + name},
         .runtime_directory = "/run",
@@ -105,7 +106,8 @@ class ClusterTest : public testing::Test {
                             .zone = suffix.substr(0, 4),
                             .data_directory = "/data",
                             .log_capacity_bytes = 32 * kMiB,
-                            .writer = {.compression = Compression::kNone}});
+                            .writer = {.compression = Compression::kNone},
+                            .failure_domain = failure_domains_[stream + "-" + suffix]});
     EXPECT_TRUE(node->start());
     return *node;
   }
@@ -206,6 +208,8 @@ class ClusterTest : public testing::Test {
   std::vector<const simulation::Machine*> machines_;
   std::map<std::string, simulation::Process*> processes_;
   std::map<std::string, TestStream> streams_;
+  /// By node name, for the nodes that start later.
+  std::map<std::string, std::string> failure_domains_;
   ControllerOptions controller_options_;
   OperatorOptions operator_options_;
   Operator* operator_ = nullptr;

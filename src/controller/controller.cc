@@ -55,8 +55,11 @@ class ControllerImpl final : public Controller {
                   if (readiness_monitor_) readiness_monitor_->defer_inspections(active);
                 }},
         cluster_(supervision_.cluster),
-        election_(loop, registry, {options.name, options.machine_names}, options.lease_time_to_live,
-                  options.failure_timeout),
+        election_(loop, registry,
+                  {.controller = options.name,
+                   .machine_names = options.machine_names,
+                   .failure_domain = options.failure_domain},
+                  options.lease_time_to_live, options.failure_timeout),
         tick_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
     // Most failovers then end before their first heartbeat, which every log host would receive.
@@ -123,7 +126,18 @@ class ControllerImpl final : public Controller {
       event_recorder_.apply_entry(entry);
     }
     if (have_nodes_changed) update_monitors();
+    review_failure_domains();
     review_rollback();
+  }
+
+  /// The end of a rolling upgrade lets the configurations name their members' domains.
+  void review_failure_domains() {
+    const bool are_enabled = cluster_.are_failure_domains_enabled();
+    if (std::exchange(are_domains_enabled_, are_enabled) || !are_enabled) return;
+    for (const auto& [name, supervisor] : supervisors_) {
+      supervisor->mark_addresses_changed();
+      unsettled_streams_.insert(name);
+    }
   }
 
   void review_rollback() {
@@ -334,6 +348,7 @@ class ControllerImpl final : public Controller {
   bool has_registry_view_ = false;
   bool is_leader_ = false;
   bool is_rolled_back_ = false;
+  bool are_domains_enabled_ = true;
   TimePoint tick_time_;
   std::optional<TimePoint> stop_deadline_;
   Task on_stopped_;

@@ -14,6 +14,10 @@ struct ControllerOptions {
   std::string name = "controller";
   /// See ControllerRecord. If empty, the controller writes none.
   std::vector<std::string> machine_names;
+  /// ZONE/NAME, or empty.
+  std::string failure_domain;
+  /// The ZONE/NAME of etcd's members, by the HOST or HOST:PORT that they advertise.
+  std::map<std::string, std::string> registry_failure_domains;
   /// If false, no replica is promoted and no witness is replaced, except to finish what an
   /// operator began. Restarted members are still reconfigured in place.
   bool is_auto_failover_enabled = true;

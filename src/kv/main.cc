@@ -21,6 +21,7 @@ Status run_server(ProgramOptions options) {
   DatabaseNodeOptions& node = options.server.node;
   node.name = options.process.name;
   node.zone = options.process.zone;
+  node.failure_domain = options.process.failure_domain;
   RETURN_IF_ERROR(check_listen_address(options.process, options.server.listen_address));
   RETURN_IF_ERROR(check_listen_address(options.process, node.listen_address));
   RETURN_IF_ERROR(

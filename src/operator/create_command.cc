@@ -80,13 +80,14 @@ class CreateCommand final : public Command {
     if (was_written_) return write_record();
     if (!request_.log_host.empty()) {
       Status status = check_host(cluster_, request_.log_host, request_.stream);
-      if (status) status = check_separate_machines(cluster_, request_.log_host, request_.primary);
+      if (status)
+        status = check_separation(cluster_, request_.stream, request_.log_host, request_.primary);
       if (!status) return handle_error(status.error());
-    } else if (const auto host = choose_host(
-                   cluster_, {.stream = request_.stream,
-                              .excluded_hosts = list_colocated_hosts(cluster_, request_.primary)});
-               !host) {
-      return handle_error(host.error());
+    } else {
+      PlacementRequest placement{.stream = request_.stream};
+      separate_from_node(cluster_, request_.primary, placement);
+      if (const auto host = choose_host(cluster_, placement); !host)
+        return handle_error(host.error());
     }
     auto on_origin = [this](const Result<StreamOrigin>& origin) {
       if (!origin) {

@@ -124,6 +124,7 @@ Json convert_stream(const StreamSummary& stream) {
 Json convert_host(const HostSummary& host) {
   return {{"name", host.node.name},
           {"zone", host.node.zone},
+          {"failure_domain", host.node.failure_domain},
           {"address", host.node.address},
           {"state", host.state},
           {"failure", host.failure},

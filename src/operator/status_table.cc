@@ -75,7 +75,7 @@ Row format_host(const HostSummary& host) {
   const bool is_known = host.state != "unreachable";
   return {host.node.name,
           host.state + (host.is_draining ? ",draining" : ""),
-          host.node.zone,
+          host.node.zone + (host.node.failure_domain.empty() ? "" : "/" + host.node.failure_domain),
           host.node.address,
           fmt::format("{}/{}", host.stream_count, host.node.max_stream_count),
           format_known_size(is_known, host.live_bytes),

@@ -25,11 +25,13 @@ struct ServerOptions : RuntimeOptions {
   /// The default is the host name.
   std::string name;
   std::string zone = "default";
+  /// A name within the zone, or empty.
+  std::string failure_domain;
 };
 
 /// Adds --etcd, --tls-*, --insecure and --log-level.
 void add_runtime_options(CLI::App& command, RuntimeOptions& options);
-/// Also adds --config, --name, --zone and --poll-duration.
+/// Also adds --config, --name, --zone, --failure-domain and --poll-duration.
 void add_server_options(CLI::App& command, ServerOptions& options);
 
 bool is_loopback_address(const std::string& address);

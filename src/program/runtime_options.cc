@@ -56,6 +56,10 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
   command.add_option("--zone", options.zone, "Nodes of one zone have a short round trip")
       ->check(create_name_validator("zone"))
       ->capture_default_str();
+  command
+      .add_option("--failure-domain", options.failure_domain,
+                  "The rack or availability zone within --zone, whose machines can fail together")
+      ->check(create_name_validator("failure domain"));
   add_runtime_options(command, options);
   add_duration_option(command, "--poll-duration", options.poll_duration,
                       "How long a busy event loop polls before it sleeps");

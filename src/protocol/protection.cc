@@ -15,9 +15,9 @@ std::string describe_ineligible(const StreamStatus& status, const std::string& r
   if (readiness->needs_operator) {
     return "its priority is 0, so only 'walwitness promote' would promote it";
   }
-  return readiness->is_colocated
-             ? "it would be lost with the primary's machine; add a replica on another one"
-             : "";
+  return readiness->is_colocated ? "it would be lost with the primary's machine or failure domain; "
+                                   "add a replica outside it"
+                                 : "";
 }
 
 }  // namespace

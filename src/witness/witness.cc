@@ -22,6 +22,8 @@ using Location = StreamDirectory::Location;
 Status validate_options(const WitnessLoops& loops, const WitnessOptions& options) {
   RETURN_IF_ERROR(validate_name("witness", options.name));
   RETURN_IF_ERROR(validate_name("zone", options.zone));
+  if (!options.failure_domain.empty())
+    RETURN_IF_ERROR(validate_name("failure domain", options.failure_domain));
   const std::vector<std::string>& directories = options.data_directories;
   if (directories.empty() ||
       std::set(directories.begin(), directories.end()).size() < directories.size()) {
@@ -236,7 +238,8 @@ void LogHost::update_registration(const Status& cluster_status, const Callback<v
           .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
           .client_address = client_address_,
           .max_stream_count = options_.max_stream_count,
-          .max_write_rate = options_.max_write_rate},
+          .max_write_rate = options_.max_write_rate,
+          .failure_domain = options_.failure_domain},
       [on_started](const Error& error) { on_started(make_error(error)); });
 }
 

@@ -18,6 +18,8 @@ class ObjectStore;
 struct WitnessOptions {
   std::string name;
   std::string zone = "default";
+  /// See NodeRecord.
+  std::string failure_domain;
   std::string listen_address = "127.0.0.1:0";
   /// The address that is published in the registry. Empty selects the listener's address.
   std::string advertise_address;

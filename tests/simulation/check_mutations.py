@@ -95,6 +95,7 @@ def find_failure(
     command += ["--parallel-flush"] * name.startswith("postgres_parallel_")
     command += ["--short-history"] * name.endswith("_history")
     command += ["--object-store"] * ("offload_" in name)
+    command += ["--failure-domains"] * name.startswith("domain_")
     command += ["--reuse-hosts"] * (name == "witness_history_truncation")
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)

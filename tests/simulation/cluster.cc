@@ -26,26 +26,32 @@ Cluster::Cluster(World& world, Report& report, const Scenario& scenario)
   world.get_fabric().options = scenario.fabric;
   for (size_t zone_index = 0; zone_index < scenario.zone_count; ++zone_index) {
     for (size_t index = 0; index < scenario.host_count + (zone_index == 0 ? 1 : 0); ++index) {
-      add_node(NodeType::kWitness, fmt::format("host-{}{}", zone_index, index), zone_index);
+      add_node(NodeType::kWitness, fmt::format("host-{}{}", zone_index, index), zone_index, index);
     }
   }
   for (size_t index = 0; index < scenario.controller_count; ++index) {
     add_node(NodeType::kController, fmt::format("controller-{}", index),
-             index % scenario.zone_count);
+             index % scenario.zone_count, index);
   }
   add_node(NodeType::kOperator, "operator-0", 0);
   add_node(NodeType::kOperator, "operator-1", scenario.zone_count - 1);
   world.schedule({}, [this] { supervise_nodes(); });
 }
 
-Node& Cluster::add_node(NodeType type, const std::string& name, size_t zone_index) {
+Node& Cluster::add_node(NodeType type, const std::string& name, size_t zone_index,
+                        std::optional<size_t> domain_index) {
   Machine& machine = world_.add_machine(name);
   machine.get_disk().options.latency = scenario_.disk_latency;
   for (const Node& other : nodes_) {
     if (other.zone_index == zone_index) continue;
     world_.get_fabric().set_latency(machine, other.machine, scenario_.cross_zone_latency);
   }
-  return nodes_.emplace_back(Node{type, zone_index, machine});
+  Node& node = nodes_.emplace_back(Node{type, zone_index, machine});
+  if (domain_index && scenario_.failure_domain_count > 0) {
+    node.failure_domain =
+        fmt::format("domain-{}{}", zone_index, *domain_index % scenario_.failure_domain_count);
+  }
+  return node;
 }
 
 Stream& Cluster::add_stream(const std::string& name) {
@@ -56,7 +62,7 @@ Stream& Cluster::add_stream(const std::string& name) {
   const size_t node_count = random.draw_element({2, 3, 3, 4});
   for (size_t index = 0; index < node_count; ++index) {
     Node& node = add_node(NodeType::kDatabase, fmt::format("db-{}-{}", streams_.size() - 1, index),
-                          index % scenario_.zone_count);
+                          index % scenario_.zone_count, streams_.size() + index);
     node.stream = &stream;
     stream.nodes.push_back(&node);
     stream.history.node_names.push_back(node.get_name());
@@ -141,6 +147,7 @@ Status Cluster::start_witness(Node& node) {
   WitnessOptions options = scenario_.witness;
   options.name = node.get_name();
   options.zone = get_zone_name(node);
+  options.failure_domain = node.failure_domain;
   options.listen_address = node.get_name() + std::string(kPeerPort);
   if (store) store->configure_witness(options, *node.process);
   WitnessLoops loops{.control = &node.process->get_loop()};
@@ -164,6 +171,7 @@ Status Cluster::start_database(Node& node) {
   options.node.name = node.get_name();
   options.node.stream = node.stream->name;
   options.node.zone = get_zone_name(node);
+  options.node.failure_domain = node.failure_domain;
   options.node.listen_address = node.get_name() + std::string(kPeerPort);
   ASSIGN_OR_RETURN(
       node.program->database,

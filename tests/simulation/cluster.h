@@ -38,6 +38,8 @@ struct Node {
   Machine& machine;
   /// For a database node.
   Stream* stream = nullptr;
+  /// Unique among all zones, or empty.
+  std::string failure_domain;
   Process* process = nullptr;
   Program* program = nullptr;
   TimePoint start_time;
@@ -119,7 +121,8 @@ class Cluster {
   SimulatedStore* store = nullptr;
 
  private:
-  Node& add_node(NodeType type, const std::string& name, size_t zone_index);
+  Node& add_node(NodeType type, const std::string& name, size_t zone_index,
+                 std::optional<size_t> domain_index = std::nullopt);
   void supervise_nodes();
   void start_node(Node& node);
   Status start_witness(Node& node);

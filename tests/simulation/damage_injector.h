@@ -31,6 +31,8 @@ class DamageInjector {
   void copy_registry();
   bool is_registry_rolled_back() const { return is_registry_rolled_back_; }
 
+  /// False until the last damage is repaired.
+  bool is_idle() const { return damaged_node_ == nullptr && !is_registry_rolled_back_; }
   /// Returns the destroyed machine, or nullptr.
   const Node* get_lost_node() const { return is_machine_lost_ ? damaged_node_ : nullptr; }
   /// Starts the destroyed node with an empty disk.

@@ -215,7 +215,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
   const auto draw_host = [this] {
     return random_.draw_element(cluster_.list_nodes(NodeType::kWitness));
   };
-  return {
+  std::vector<Fault> commands = {
       {"promote", 3, for_stream([this](const Stream& stream) {
          const Node* target = random_.draw_element(stream.nodes);
          console_.promote({stream.name, random_.draw_bool() ? target->get_name() : ""});
@@ -245,6 +245,11 @@ std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
          }
        })},
   };
+  if (cluster_.get_scenario().failure_domain_count == 0) return commands;
+  commands.push_back({"evacuation", 3, [this](const Node& node, Duration) {
+                        if (!node.failure_domain.empty()) console_.evacuate(node.failure_domain);
+                      }});
+  return commands;
 }
 
 Node& FaultInjector::delay_witness(const Stream& stream, Duration duration) {

@@ -55,7 +55,7 @@ Status run_seed_range(ProgramOptions options) {
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
   return make_error(ErrorCode::kDataLoss,
-                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}{}{}",
+                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}{}{}{}",
                     result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "",
                     options.simulation.has_separate_markers ? " --separate-markers" : "",
@@ -63,7 +63,8 @@ Status run_seed_range(ProgramOptions options) {
                     options.simulation.uses_object_store ? " --object-store" : "",
                     options.simulation.reuses_hosts ? " --reuse-hosts" : "",
                     options.simulation.has_returning_witnesses ? " --returning-witnesses" : "",
-                    options.simulation.has_parallel_flush ? " --parallel-flush" : "");
+                    options.simulation.has_parallel_flush ? " --parallel-flush" : "",
+                    options.simulation.uses_failure_domains ? " --failure-domains" : "");
 }
 
 void add_options(CLI::App& program) {
@@ -125,6 +126,12 @@ void add_options(CLI::App& program) {
       ->excludes("--two-witnesses");
   program.add_flag("--object-store", options->simulation.uses_object_store,
                    "Offloads lagging log to a store that is slow, fails and loses objects");
+  program
+      .add_flag(
+          "--failure-domains", options->simulation.uses_failure_domains,
+          "Spreads each zone over three failure domains, evacuates some, and destroys whole ones")
+      ->excludes("--postgres")
+      ->excludes("--reuse-hosts");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
   set_action(program, [options, seed, fleet, evacuate] {

@@ -92,6 +92,12 @@ void OperatorConsole::promote(PromoteRequest request) {
                                             request.allow_data_loss ? " --allow-data-loss" : "")));
 }
 
+void OperatorConsole::evacuate(const std::string& failure_domain) {
+  Operator& commands = start_command();
+  commands.evacuate({.failure_domain = failure_domain},
+                    create_callback<std::vector<StreamEvacuation>>("evacuate " + failure_domain));
+}
+
 void OperatorConsole::move_stream(const Stream& stream, const Node& host) {
   Operator& commands = start_command();
   commands.move_stream(

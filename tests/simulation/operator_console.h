@@ -17,6 +17,7 @@ class OperatorConsole {
   void recreate_stream(Stream& stream);
 
   void promote(PromoteRequest request);
+  void evacuate(const std::string& failure_domain);
   void move_stream(const Stream& stream, const Node& host);
   /// Repeats the command until it succeeds.
   void recover_registry(Task on_recovered);

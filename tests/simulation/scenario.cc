@@ -120,6 +120,13 @@ Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_h
   return scenario;
 }
 
+Scenario add_failure_domains(Scenario scenario) {
+  scenario.failure_domain_count = scenario.controller_count = 3;
+  scenario.host_count = 2;
+  scenario.controller.is_auto_failover_enabled = true;
+  return scenario;
+}
+
 uint64_t draw_retention_cap(Random& random) {
   return random.draw_element({uint64_t{0}, 32 * kKiB, 64 * kKiB, 256 * kKiB});
 }

@@ -15,6 +15,8 @@ struct Scenario {
   size_t zone_count = 0;
   /// Per zone. Zone 0 has one more.
   size_t host_count = 0;
+  /// Per zone. With 0, no node names one.
+  size_t failure_domain_count = 0;
   size_t controller_count = 0;
   size_t stream_count = 0;
   /// Probability that a stream is created with two witnesses.
@@ -50,6 +52,9 @@ struct Scenario {
 /// With `reuses_hosts`, a stream often returns to a log host that still has its abandoned log.
 Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history,
                        bool reuses_hosts);
+
+/// Returns `scenario` with enough log hosts and controllers to survive the loss of any domain.
+Scenario add_failure_domains(Scenario scenario);
 
 /// Returns a stream's retention cap. 0 leaves it to the host.
 uint64_t draw_retention_cap(Random& random);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tests/simulation/domain_loss.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/wire_monitor.h"
 #include "tests/simulation/workload.h"
@@ -39,6 +40,7 @@ class Simulation {
     if (random_.draw_bool(0.85)) wait_for_streams("no_progress", create_progress_check());
     run_faults();
     recover_cluster();
+    if (options_.uses_failure_domains) destroy_failure_domain();
     if (!report_.has_violation() && random_.draw_bool(0.1)) {
       report_.add_trace("phase: power loss on every machine");
       for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
@@ -108,6 +110,12 @@ class Simulation {
     store_->stop_faults();
   }
 
+  Scenario create_scenario() {
+    const Scenario scenario = draw_scenario(random_, options_.uses_two_witnesses,
+                                            options_.has_short_history, options_.reuses_hosts);
+    return options_.uses_failure_domains ? add_failure_domains(scenario) : scenario;
+  }
+
   void run_faults() {
     report_.add_trace("phase: faults");
     faults_.start();
@@ -142,6 +150,30 @@ class Simulation {
       if (reason.empty()) completed_streams.insert(&stream);
       return reason;
     });
+  }
+
+  /// Every stream must continue without an operator, and the usual checks show a lost commit.
+  void destroy_failure_domain() {
+    // The fault phase can leave a witness in its primary's domain, which a controller must move.
+    const TimePoint deadline = world_.get_time() + kRecoveryTimeout;
+    while ((!damage_.is_idle() || has_witness_in_primary_domain(cluster_)) &&
+           world_.get_time() < deadline) {
+      world_.run_for(kPollInterval);
+    }
+    recover_cluster();
+    const std::string domain = draw_survivable_domain(cluster_);
+    if (report_.has_violation() || !damage_.is_idle() || domain.empty()) return;
+    if (random_.draw_bool(0.3)) console_.evacuate(domain);
+    world_.run_for(random_.draw_duration({0ms, 400ms}));
+    const DomainLoss loss(cluster_, domain);
+    // A commit that was already on its way shows no failover.
+    world_.run_for(kPollInterval);
+    is_operator_absent_ = true;
+    wait_for_streams("no_domain_failover", create_progress_check());
+    is_operator_absent_ = false;
+    loss.replace_machines();
+    recover_cluster();
+    loss.end_damage();
   }
 
   /// The result returns true if no host but the owner can keep up with a stream's average rate:
@@ -268,7 +300,7 @@ class Simulation {
 
   /// Acts only in the cases in which a controller waits by design.
   void assist_stream(const Stream& stream) {
-    if (!stream.is_active()) return;
+    if (!stream.is_active() || is_operator_absent_) return;
     const Node* primary = cluster_.find_node(stream.record.active.primary.name);
     const std::vector<Node*> hosts = cluster_.list_witness_hosts(stream);
     const Node* lost_node = damage_.get_lost_node();
@@ -324,11 +356,11 @@ class Simulation {
   World world_;
   Random& random_ = world_.get_random();
   Report report_;
-  const Scenario scenario_ = draw_scenario(random_, options_.uses_two_witnesses,
-                                           options_.has_short_history, options_.reuses_hosts);
+  const Scenario scenario_ = create_scenario();
   Cluster cluster_{world_, report_, scenario_};
   Process& client_process_ = cluster_.get_client_machine().start_process();
   std::vector<Workload*> workloads_;
+  bool is_operator_absent_ = false;
   std::map<std::string, size_t> promotion_counts_;
   /// The last `promote --trust-disk` for a lost member of each stream.
   std::map<const Stream*, TimePoint> trust_disk_times_;

@@ -13,6 +13,8 @@ struct SimulationOptions {
   bool has_separate_markers = false;
   bool has_short_history = false;
   bool reuses_hosts = false;
+  /// Spreads each zone over failure domains, and destroys whole ones.
+  bool uses_failure_domains = false;
   /// Witnesses that are lost with a PostgreSQL primary return with their disks after the override.
   bool has_returning_witnesses = false;
   /// The log hosts offload lagging log to a store that has faults of its own.

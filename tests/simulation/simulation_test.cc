@@ -37,6 +37,16 @@ TEST(SimulationTest, OverrideAfterATornWriteLosesNoCommit) {
   EXPECT_EQ(run_simulation(304840).violation, "");
 }
 
+TEST(SimulationTest, StreamsSurviveTheDestructionOfAFailureDomain) {
+  uint64_t loss_count = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SeedResult result = run_simulation(seed, {.uses_failure_domains = true});
+    EXPECT_EQ(result.violation, "") << "seed=" << seed;
+    loss_count += result.counters["damage: domain loss"];
+  }
+  EXPECT_GT(loss_count, 0);
+}
+
 TEST(BatchTest, ReportsViolationCrashAndHangAndContinues) {
   const BatchResult result =
       run_batch({.last_seed = 5, .job_count = 2, .cpu_limit_seconds = 1}, [](uint64_t seed) {

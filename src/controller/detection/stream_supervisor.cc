@@ -4,6 +4,7 @@
 #include "controller/detection/recovery_policy.h"
 #include "controller/maintenance/witness_rules.h"
 #include "controller/placement/placement.h"
+#include "protocol/colocation.h"
 
 namespace walwitness {
 namespace {
@@ -293,7 +294,14 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
       .removed_witness =
           unsafe_witness.empty() ? find_misplaced_witness(cluster, stream.record) : unsafe_witness};
   if (request.removed_witness.empty()) return;
-  request.excluded_nodes = {request.removed_witness};
+  // Only a witness that one machine's failure would lose may move into the primary's failure
+  // domain.
+  const Member primary = locate_node(cluster, active.primary.name);
+  const Member removed = locate_node(cluster, request.removed_witness);
+  if (hung_witness.empty() && !are_on_same_machine(primary.address, removed.address)) {
+    request.excluded_nodes = list_colocated_hosts(cluster, primary.name);
+  }
+  request.excluded_nodes.insert(removed.name);
   const Result<std::string> host = choose_joining_host(request, active, cluster);
   const bool is_usable = host && !cluster.get_hosts().at(*host).has_hung_reads;
   const bool is_better = is_usable &&
@@ -301,6 +309,8 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
                          !cluster.get_hosts().at(*host).is_unstable;
   if (is_better || (is_usable && !unsafe_witness.empty())) {
     start_witness_change(stream, std::move(request));
+  } else if (is_only_colocated_witness(cluster, active, removed.name)) {
+    start_witness_change(stream, {.cause = Cause::kReturnToZone, .removed_witness = removed.name});
   } else {
     placement_backoff_.restart(get_time());
   }

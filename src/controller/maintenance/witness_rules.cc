@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "controller/placement/placement.h"
+#include "protocol/colocation.h"
 
 namespace walwitness {
 namespace {
@@ -75,6 +76,17 @@ std::string find_colocated_witness(const ClusterState& cluster, const Configurat
   return "";
 }
 
+bool is_only_colocated_witness(const ClusterState& cluster, const Configuration& active,
+                               const std::string& name) {
+  const Member primary = locate_node(cluster, active.primary.name);
+  const std::vector<Member> witnesses = list_counted_witnesses(active);
+  return !primary.failure_domain.empty() && witnesses.size() > 1 &&
+         std::ranges::all_of(witnesses, [&](const Member& witness) {
+           return are_colocated(primary, locate_node(cluster, witness.name)) ==
+                  (witness.name == name);
+         });
+}
+
 std::string find_misplaced_witness(const ClusterState& cluster, const StreamRecord& record) {
   const Configuration& active = record.active;
   if (record.is_placement_temporary) return active.witness.name;
@@ -103,17 +115,26 @@ Result<std::string> choose_joining_host(const ReconfigurationRequest& request,
                                         const Configuration& active, const ClusterState& cluster) {
   std::string host = get_assigned_host(request);
   if (host.empty()) {
-    PlacementRequest placement{active.stream, cluster.get_zone(active.primary.name), "",
-                               list_conflicting_hosts(cluster, active, request.removed_witness),
-                               request.avoided_nodes};
+    PlacementRequest placement{
+        active.stream, cluster.get_zone(active.primary.name), "", {}, request.avoided_nodes};
+    separate_from_node(cluster, active.primary.name, placement);
+    for (const Member& witness : list_witnesses(active))
+      placement.excluded_hosts.insert(witness.name);
+    // A second witness in the primary's failure domain could acknowledge a commit alone.
+    if (std::ranges::any_of(list_witnesses(active), [&](const Member& witness) {
+          return witness.name != request.removed_witness;
+        })) {
+      placement.excluded_hosts.merge(
+          list_conflicting_hosts(cluster, active, request.removed_witness));
+    }
     placement.excluded_hosts.insert(request.excluded_nodes.begin(), request.excluded_nodes.end());
     return choose_host(cluster, placement);
   }
   RETURN_IF_ERROR(check_host(cluster, host, active.stream));
-  RETURN_IF_ERROR(check_separate_machines(cluster, host, active.primary.name));
+  RETURN_IF_ERROR(check_separation(cluster, active.stream, host, active.primary.name));
   for (const Member& witness : list_witnesses(active)) {
     if (witness.name == request.removed_witness) continue;
-    RETURN_IF_ERROR(check_separate_machines(cluster, host, witness.name));
+    RETURN_IF_ERROR(check_separation(cluster, active.stream, host, witness.name));
   }
   return host;
 }

@@ -31,11 +31,16 @@ const Member* find_witness_in_state(const Configuration& active, WitnessState st
 /// Returns a witness that is outside the primary's zone without an operator's intent, or an empty
 /// string.
 std::string find_misplaced_witness(const ClusterState& cluster, const StreamRecord& record);
-/// Returns a witness that has come to share a machine with another member, or an empty string.
+/// Returns a witness that has come to share a machine or a failure domain with another member, or
+/// an empty string.
 std::string find_colocated_witness(const ClusterState& cluster, const Configuration& active);
+/// Returns true if witness `name` is in the primary's failure domain and another is outside it. The
+/// stream is then safer without `name`, which can acknowledge a commit alone.
+bool is_only_colocated_witness(const ClusterState& cluster, const Configuration& active,
+                               const std::string& name);
 
-/// Returns the hosts that cannot join: the listed ones, and those on the machine of the primary or
-/// of a witness other than `removed_witness`.
+/// Returns the hosts that cannot join: the listed ones, and those that fail together with the
+/// primary or with a witness other than `removed_witness`.
 std::set<std::string> list_conflicting_hosts(const ClusterState& cluster,
                                              const Configuration& active,
                                              const std::string& removed_witness);

@@ -181,8 +181,8 @@ class MemberChooser {
   }
 
   /// Waits for a silent replica that may lose nothing, unless that has failed with the primary's
-  /// machine or could not take over anyway. A cluster manager does not use rank_choice, so it must
-  /// also elect again if a replica that answers loses nothing.
+  /// machine or failure domain, or could not take over anyway. A cluster manager does not use
+  /// rank_choice, so it must also elect again if a replica that answers loses nothing.
   Status check_promotion_loss(const DatabaseStatus& status) const {
     if (status.promotion_loss.empty()) return {};
     const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
@@ -192,7 +192,7 @@ class MemberChooser {
       };
       const bool is_awaited = snapshot_.find_database(other.name)
                                   ? has_external_leader(base_) && is_lossless_candidate(other.name)
-                                  : !are_colocated(other.address, base_.primary.address);
+                                  : !are_colocated(other, base_.primary);
       if (!is_awaited || get_priority(base_, other.name) == 0 ||
           (witness && std::ranges::any_of(witness->slots, is_broken))) {
         continue;
@@ -226,7 +226,7 @@ class MemberChooser {
     for (const Assignment& assignment : request_.assignments) {
       if (assignment.primary != name || assignment.witness.empty()) continue;
       Status status = check_assigned_witness(assignment.witness);
-      if (status) status = check_separate_machines(cluster_, assignment.witness, name);
+      if (status) status = check_separation(cluster_, base_.stream, assignment.witness, name);
       if (status) {
         return build_choice(*primary, assignment.witness, request_.is_foreign_zone_intended);
       }
@@ -237,9 +237,10 @@ class MemberChooser {
                                  request_.avoided_nodes};
       placement.excluded_hosts.insert(request_.unreachable_nodes.begin(),
                                       request_.unreachable_nodes.end());
-      placement.excluded_hosts.merge(list_colocated_hosts(cluster_, name));
+      separate_from_node(cluster_, name, placement);
       for (const Member& witness : list_counted_witnesses(base_)) {
         if (placement.excluded_hosts.contains(witness.name) ||
+            placement.colocated_hosts.contains(witness.name) ||
             !check_host(cluster_, witness.name, base_.stream)) {
           continue;
         }

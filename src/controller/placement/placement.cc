@@ -54,7 +54,8 @@ auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t 
   // Breaks ties differently for each stream, which spreads commands that do not see each other. A
   // checksum alone is linear, and would order the hosts alike for many streams.
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
-  return std::tuple(request.avoided_hosts.contains(node.name) || would_be_slow,
+  return std::tuple(request.colocated_hosts.contains(node.name),
+                    request.avoided_hosts.contains(node.name) || would_be_slow,
                     !can_read_offloaded_log(host, offloaded_log),
                     node.name != request.checked_host || write_share > 1, node.zone != request.zone,
                     host.is_unstable, node.name != request.current_host,
@@ -88,20 +89,6 @@ Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& req
   if (best) return best->node->name;
   return make_error(ErrorCode::kUnavailable, "none of {} registered log hosts can take stream {}{}",
                     refused_count, request.stream, blocking_reasons);
-}
-
-/// After a rollback of the registry, a node can lack its record and still be a member.
-std::string_view find_address(const ClusterState& cluster, const std::string& node) {
-  if (const NodeRecord* record = cluster.find_node(node)) return record->address;
-  for (const auto& [name, stream] : cluster.get_streams()) {
-    const Configuration& active = stream.record.active;
-    if (stream.record.is_deleted) continue;
-    for (const Member* member :
-         {&active.primary, find_witness(active, node), find_member(active.replicas, node)}) {
-      if (member && member->name == node) return member->address;
-    }
-  }
-  return {};
 }
 
 /// Until the first claim, the record is still the one that created the stream.
@@ -138,22 +125,69 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
                     host, blocking_reason);
 }
 
+Member locate_node(const ClusterState& cluster, const std::string& node) {
+  if (const NodeRecord* record = cluster.find_node(node)) {
+    return {.name = node,
+            .address = record->address,
+            .failure_domain = cluster.get_failure_domain(*record)};
+  }
+  // After a rollback of the registry, a node can lack its record and still be a member.
+  for (const auto& [name, stream] : cluster.get_streams()) {
+    const Configuration& active = stream.record.active;
+    if (stream.record.is_deleted) continue;
+    for (const Member* member :
+         {&active.primary, find_witness(active, node), find_member(active.replicas, node)}) {
+      if (member && member->name == node) return *member;
+    }
+  }
+  return {node};
+}
+
 bool are_nodes_colocated(const ClusterState& cluster, const std::string& left,
                          const std::string& right) {
-  return are_colocated(find_address(cluster, left), find_address(cluster, right));
+  return are_colocated(locate_node(cluster, left), locate_node(cluster, right));
 }
 
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {
-  return cluster.list_hosts_on_machine(find_address(cluster, node));
+  const Member location = locate_node(cluster, node);
+  std::set<std::string> names = cluster.list_hosts_on_machine(location.address);
+  if (location.failure_domain.empty()) return names;
+  for (const auto& [name, host] : cluster.get_hosts()) {
+    if (host.node && qualify_failure_domain(host.node->zone, host.node->failure_domain) ==
+                         location.failure_domain) {
+      names.insert(name);
+    }
+  }
+  return names;
 }
 
-Status check_separate_machines(const ClusterState& cluster, const std::string& host,
-                               const std::string& primary) {
-  if (!list_colocated_hosts(cluster, primary).contains(host)) return {};
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "{} is on the machine of {}, so one failure would destroy both copies of a commit", host,
-      primary);
+void separate_from_node(const ClusterState& cluster, const std::string& node,
+                        PlacementRequest& request) {
+  request.excluded_hosts.merge(cluster.list_hosts_on_machine(locate_node(cluster, node).address));
+  request.colocated_hosts.merge(list_colocated_hosts(cluster, node));
+}
+
+Status check_separation(const ClusterState& cluster, const std::string& stream,
+                        const std::string& host, const std::string& node) {
+  PlacementRequest request{.stream = stream};
+  separate_from_node(cluster, node, request);
+  if (request.excluded_hosts.contains(host)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is on the machine of {}, so one failure would destroy both copies of a commit", host,
+        node);
+  }
+  const StoredStream* stored = cluster.find_stream(stream);
+  if (!request.colocated_hosts.contains(host) ||
+      (stored && find_witness(stored->record.active, host)))
+    return {};
+  request.zone = cluster.get_zone(node);
+  const Result<std::string> other = choose_host(cluster, request);
+  if (!other || request.colocated_hosts.contains(*other)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is in failure domain {} like {}, so one failure would destroy both copies "
+                    "of a commit; {} is outside it",
+                    host, locate_node(cluster, node).failure_domain, node, *other);
 }
 
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request) {
@@ -175,8 +209,9 @@ Result<std::string> choose_first_host(const ClusterState& cluster, const std::st
     const Configuration& active = record->active;
     Result<std::string> host = record->pending ? record->pending->witness : active.witness.name;
     if (host->empty()) {
-      host = choose_among(hosts, {active.stream, cluster.get_zone(active.primary.name), "",
-                                  list_colocated_hosts(cluster, active.primary.name)});
+      PlacementRequest request{active.stream, cluster.get_zone(active.primary.name)};
+      separate_from_node(cluster, active.primary.name, request);
+      host = choose_among(hosts, request);
     }
     if (active.stream == stream) return host;
     if (host) hosts[*host].streams.insert(active.stream);

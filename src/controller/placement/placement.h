@@ -24,6 +24,8 @@ struct PlacementRequest {
   std::string checked_host;
   /// Spreads streams that choose without reserving a host over all that are not nearly full.
   bool is_load_coarse = false;
+  /// Hosts in the failure domain of another member. Chosen only if no other can take the stream.
+  std::set<std::string> colocated_hosts;
 };
 
 /// Returns the share of its max_write_rate, or of a lower saturation_rate, that a registered host
@@ -37,22 +39,28 @@ int classify_load(const ClusterState& cluster, const std::string& host, const st
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream);
 
-/// Returns true if both nodes advertise the same host name or IP address, other than a loopback
-/// one.
+/// Returns the address and the failure domain of `node`, as far as they are known.
+Member locate_node(const ClusterState& cluster, const std::string& node);
+/// Returns true if both nodes fail together. See are_colocated.
 bool are_nodes_colocated(const ClusterState& cluster, const std::string& left,
                          const std::string& right);
-/// Returns the hosts that advertise the same host name or IP address as `node`. They must not be
-/// its witness, because one machine would then hold both copies. Loopback addresses never match.
+/// Returns the hosts that fail together with `node`. As its witness, one failure would destroy both
+/// copies of a commit.
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node);
-/// Fails if `host` is one of those.
-Status check_separate_machines(const ClusterState& cluster, const std::string& host,
-                               const std::string& primary);
+/// Makes `request` exclude the hosts on the machine of `node`, and choose those in its failure
+/// domain last.
+void separate_from_node(const ClusterState& cluster, const std::string& node,
+                        PlacementRequest& request);
+/// Fails if `host` is on the machine of `node`, or in its failure domain although `stream` does not
+/// list it yet and a host outside could take that stream.
+Status check_separation(const ClusterState& cluster, const std::string& stream,
+                        const std::string& host, const std::string& node);
 
 /// Returns the best host that passes check_host. It prefers, in this order: hosts that are not
-/// avoided, slow or near their saturation_rate, were checked and have headroom, are in the zone,
-/// are stable, are the current one, are not nearly full, have the lowest load, and have the most
-/// free space. The load is the sum of a host's shares of its max_write_rate and of its
-/// max_stream_count.
+/// colocated, are not avoided, slow or near their saturation_rate, were checked and have headroom,
+/// are in the zone, are stable, are the current one, are not nearly full, have the lowest load, and
+/// have the most free space. The load is the sum of a host's shares of its max_write_rate and of
+/// its max_stream_count.
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request);
 
 /// Returns the host that `stream` would get if all streams had been created one after another, in

@@ -31,9 +31,9 @@ TEST_F(PlacementTest, FindsHostsOnThePrimarysMachineExceptOnLoopback) {
   for (const std::string machine : {"10.0.0.1", "127.0.0.1"}) {
     cluster_.store_node({"near", NodeKind::kWitness, "home", machine + ":7400"});
     cluster_.store_node({"primary", NodeKind::kDatabase, "home", machine + ":7380"});
-    EXPECT_EQ(check_separate_machines(cluster_, "near", "primary").has_value(),
+    EXPECT_EQ(check_separation(cluster_, "ledger", "near", "primary").has_value(),
               machine == "127.0.0.1");
-    EXPECT_TRUE(check_separate_machines(cluster_, "host-home-0", "primary"));
+    EXPECT_TRUE(check_separation(cluster_, "ledger", "host-home-0", "primary"));
   }
 }
 

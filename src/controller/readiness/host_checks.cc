@@ -39,7 +39,7 @@ void HostChecks::update_placement_version() {
   std::string text;
   for (const auto& [name, host] : cluster_.get_hosts()) {
     if (!host.node) continue;
-    text += name + '@' + host.node->zone + host.node->address;
+    text += name + '@' + host.node->zone + '/' + host.node->failure_domain + host.node->address;
     for (const bool flag :
          {host.is_draining, host.health == HostState::Health::kUsable, host.is_unstable,
           host.is_slow, host.has_hung_reads, problems_.contains(name),

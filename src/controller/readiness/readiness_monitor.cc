@@ -6,7 +6,7 @@
 #include "controller/maintenance/witness_rules.h"
 #include "controller/placement/placement.h"
 #include "controller/placement/store_access.h"
-#include "controller/readiness/machine_loss.h"
+#include "controller/readiness/control_loss.h"
 #include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"
@@ -207,13 +207,13 @@ std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record
   }
   if (const std::string witness = find_colocated_witness(cluster_, active); !witness.empty()) {
     return fmt::format(
-        "log host {} shares a machine with the primary or another witness; move the stream",
+        "log host {} shares a machine or failure domain with the primary or another witness; start "
+        "a log host outside it, or move the stream",
         witness);
   }
-  const NodeRecord* primary = cluster_.find_node(active.primary.name);
-  if (std::string problem =
-          describe_control_loss(cluster_, context_.registry.get_members(),
-                                primary ? primary->address : active.primary.address);
+  if (std::string problem = describe_control_loss(
+          cluster_, {context_.registry.get_members(), options_.registry_failure_domains},
+          locate_node(cluster_, active.primary.name));
       !problem.empty()) {
     return problem;
   }
@@ -226,9 +226,10 @@ std::string ReadinessMonitor::describe_vote_problem(const std::set<std::string>&
   std::string host_problems;
   const std::vector<Voter> voters = cluster_.list_voters();
   for (const Voter& voter : voters) {
-    const std::string problem = lost_hosts.contains(voter.name)
-                                    ? "it would be lost with the primary's machine"
-                                    : host_checks_.describe_problem(voter.name);
+    const std::string problem =
+        lost_hosts.contains(voter.name)
+            ? "it would be lost with the primary's machine or failure domain"
+            : host_checks_.describe_problem(voter.name);
     if (problem.empty()) {
       usable_hosts.insert(voter.name);
     } else {
@@ -284,7 +285,7 @@ void ReadinessMonitor::send_report(const std::string& host, const std::string& p
       ReplicaReadiness& finding = readiness.replicas.emplace_back(*replica.get_finding());
       finding.needs_operator = get_priority(active, name) == 0;
       const Member* member = find_member(active.replicas, name);
-      finding.is_colocated = member && are_colocated(member->address, active.primary.address);
+      finding.is_colocated = member && are_colocated(*member, active.primary);
       has_ready_replica |= replica.is_ready();
     }
     const bool is_decided = has_ready_replica || !readiness.problem.empty() ||

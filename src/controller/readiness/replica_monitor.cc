@@ -146,9 +146,13 @@ uint64_t ReplicaMonitor::compute_fingerprint(const Configuration& active,
 
 Result<std::string> ReplicaMonitor::choose_failover_host(const Configuration& active) {
   const ClusterState& cluster = environment_.cluster;
-  PlacementRequest request{active.stream, cluster.get_zone(name_), active.witness.name,
-                           list_colocated_hosts(cluster, name_)};
-  request.excluded_hosts.merge(list_colocated_hosts(cluster, active.primary.name));
+  PlacementRequest request{active.stream, cluster.get_zone(name_), active.witness.name};
+  separate_from_node(cluster, name_, request);
+  separate_from_node(cluster, active.primary.name, request);
+  // Only a replica outside the primary's failure domain must take over without that domain's hosts.
+  if (!are_nodes_colocated(cluster, name_, active.primary.name)) {
+    request.excluded_hosts.merge(list_colocated_hosts(cluster, active.primary.name));
+  }
   std::erase_if(refusals_, [&](const auto& entry) { return entry.second <= get_time(); });
   for (const auto& [host, retry_time] : refusals_) request.avoided_hosts.insert(host);
   for (const auto& [host, problem] : environment_.host_checks.get_problems()) {

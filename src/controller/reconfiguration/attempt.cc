@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "controller/placement/placement.h"
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
 #include "protocol/override_term.h"
@@ -185,7 +186,8 @@ bool Attempt::can_choose_early() const {
                                    request_.cause == Cause::kPrimaryRestarted;
   if (is_primary_expected && !snapshot_.databases.contains(base_.primary.name)) return false;
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
-  return choice && !choice->is_placement_temporary;
+  return choice && !choice->is_placement_temporary &&
+         !are_nodes_colocated(cluster_, choice->primary.name, choice->witness.name);
 }
 
 void Attempt::choose_next_members() {

@@ -175,7 +175,10 @@ Lsn choose_start_lsn(const SealedLog& log, const std::vector<Slot>& slots,
 std::vector<Member> list_next_replicas(const Configuration& base, const std::string& primary) {
   std::vector<Member> replicas = base.replicas;
   for (Member& replica : replicas) {
-    if (replica.name == primary) replica = {base.primary.name, base.primary.address};
+    if (replica.name == primary)
+      replica = {.name = base.primary.name,
+                 .address = base.primary.address,
+                 .failure_domain = base.primary.failure_domain};
   }
   return replicas;
 }

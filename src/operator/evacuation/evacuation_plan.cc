@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/colocation.h"
 #include "protocol/position_format.h"
 
 namespace walwitness {
@@ -16,6 +17,32 @@ Status check_zone_exists(const ClusterState& cluster, const std::string& zone) {
   if (zones.contains(zone)) return {};
   return make_error(ErrorCode::kNotFound, "no node is registered in zone {}; the zones are [{}]",
                     zone, fmt::join(zones, ", "));
+}
+
+/// Returns the one ZONE/NAME that `request` selects among those of the registered nodes.
+Result<std::string> resolve_failure_domain(const ClusterState& cluster,
+                                           const EvacuateRequest& request) {
+  std::set<std::string> domains;
+  std::set<std::string> matches;
+  for (const auto& [name, node] : cluster.get_nodes()) {
+    if (node.failure_domain.empty()) continue;
+    const std::string& domain =
+        *domains.insert(qualify_failure_domain(node.zone, node.failure_domain)).first;
+    if ((request.zone.empty() || request.zone == node.zone) &&
+        (request.failure_domain == node.failure_domain || request.failure_domain == domain)) {
+      matches.insert(domain);
+    }
+  }
+  if (matches.size() == 1) return *matches.begin();
+  if (matches.empty()) {
+    return make_error(
+        ErrorCode::kNotFound, "no node is registered in failure domain {}{}; the domains are [{}]",
+        request.failure_domain, request.zone.empty() ? "" : " of zone " + request.zone,
+        fmt::join(domains, ", "));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "failure domain {} can be any of [{}]; pass --zone", request.failure_domain,
+                    fmt::join(matches, ", "));
 }
 
 /// Returns true if the stream can continue with all its commits on some node, or will be able to
@@ -50,19 +77,26 @@ Result<EvacuationScope> EvacuationScope::create(const EvacuateRequest& request,
   EvacuationScope scope(cluster);
   scope.zone_ = request.zone;
   scope.target_zone_ = request.target_zone;
+  if (!request.failure_domain.empty()) {
+    ASSIGN_OR_RETURN(const std::string domain, resolve_failure_domain(cluster, request));
+    scope.zone_ = domain.substr(0, domain.find('/'));
+    scope.failure_domain_ = domain.substr(scope.zone_.size() + 1);
+  }
   if (scope.zone_.empty() && scope.target_zone_.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "pass --zone or --to-zone");
+    return make_error(ErrorCode::kInvalidArgument, "pass --zone, --failure-domain or --to-zone");
   }
   RETURN_IF_ERROR(check_zone_exists(cluster, scope.zone_));
   RETURN_IF_ERROR(check_zone_exists(cluster, scope.target_zone_));
-  if (scope.zone_ == scope.target_zone_) {
+  if (scope.zone_ == scope.target_zone_ && scope.failure_domain_.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--zone and --to-zone are both {}", scope.zone_);
   }
   return scope;
 }
 
 bool EvacuationScope::contains_node(const std::string& node) const {
-  return !zone_.empty() && cluster_->get_zone(node) == zone_;
+  const NodeRecord* record = cluster_->find_node(node);
+  return record && !zone_.empty() && record->zone == zone_ &&
+         (failure_domain_.empty() || record->failure_domain == failure_domain_);
 }
 
 bool EvacuationScope::is_target(const std::string& node) const {

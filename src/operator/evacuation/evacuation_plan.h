@@ -30,6 +30,8 @@ class EvacuationScope {
 
   const ClusterState* cluster_;
   std::string zone_;
+  /// A name within zone_, or empty.
+  std::string failure_domain_;
   std::string target_zone_;
 };
 

@@ -34,9 +34,25 @@ Status check_name_is_free(const ClusterState& cluster, const std::string& stream
 Status register_node(ClusterClient& client, const std::string& stream,
                      const NodeSpecification& node) {
   const Member& member = node.member;
-  const NodeRecord record{member.name,    NodeKind::kDatabase, node.zone,
-                          member.address, member.address,      stream};
+  NodeRecord record{member.name,    NodeKind::kDatabase, node.zone,
+                    member.address, member.address,      stream};
+  record.failure_domain = node.failure_domain;
   return client.write_registry({kNodeKeyPrefix + member.name, encode_record(record)});
+}
+
+/// Lets a repeated attach name the failure domains of an existing stream's nodes.
+Status update_failure_domains(ClusterClient& client, const std::vector<NodeSpecification>& nodes) {
+  for (const NodeSpecification& node : nodes) {
+    if (node.failure_domain.empty()) continue;
+    RETURN_IF_ERROR(client.edit_node_record(node.member.name, [&](NodeRecord& record) {
+      const bool is_changed =
+          record.zone != node.zone || record.failure_domain != node.failure_domain;
+      record.zone = node.zone;
+      record.failure_domain = node.failure_domain;
+      return is_changed;
+    }));
+  }
+  return {};
 }
 
 /// Returns true if `requested` has a stricter sslmode, which `active` then takes.
@@ -227,7 +243,8 @@ Status share_patroni_keys(ClusterClient& client, const Configuration& configurat
 Result<NodeSpecification> parse_node_specification(std::string_view text) {
   const size_t name_end = text.find('=');
   if (name_end == std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "node '{}' must be NAME=HOST:PORT[@ZONE]", text);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node '{}' must be NAME=HOST:PORT[@ZONE[/DOMAIN]]", text);
   }
   const std::string_view location = text.substr(name_end + 1);
   const size_t address_end = location.find('@');
@@ -235,6 +252,11 @@ Result<NodeSpecification> parse_node_specification(std::string_view text) {
       {std::string(text.substr(0, name_end)), std::string(location.substr(0, address_end))},
       std::string(address_end == location.npos ? "default" : location.substr(address_end + 1))};
   RETURN_IF_ERROR(validate_name("node", node.member.name));
+  if (const size_t zone_end = node.zone.find('/'); zone_end != std::string::npos) {
+    RETURN_IF_ERROR(validate_failure_domain(node.zone));
+    node.failure_domain = node.zone.substr(zone_end + 1);
+    node.zone.resize(zone_end);
+  }
   RETURN_IF_ERROR(validate_name("zone", node.zone));
   RETURN_IF_ERROR(parse_address(node.member.address));
   return node;
@@ -266,6 +288,8 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
       return raise_ssl_mode(active, configuration);
     }));
   }
+
+  if (stored) RETURN_IF_ERROR(update_failure_domains(client, specifications));
 
   Attachment attachment(client, configuration.stream, request.options);
   const bool is_new = !stored;

@@ -8,9 +8,11 @@ namespace walwitness::postgres {
 struct NodeSpecification {
   Member member;
   std::string zone;
+  /// A name within the zone, or empty.
+  std::string failure_domain;
 };
 
-/// Parses NAME=HOST:PORT[@ZONE].
+/// Parses NAME=HOST:PORT[@ZONE[/DOMAIN]].
 Result<NodeSpecification> parse_node_specification(std::string_view text);
 
 /// How a node is made part of a stream.

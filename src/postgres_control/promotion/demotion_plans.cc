@@ -70,8 +70,7 @@ bool has_other_candidate(const Configuration& next, const SealedLog& log) {
       return entry.slot.replica == replica.name && entry.slot.state != SlotState::kActive;
     };
     return replica.name != next.primary.name && status && get_usable_end(log.base, *status) &&
-           get_priority(next, replica.name) > 0 &&
-           !are_colocated(replica.address, next.primary.address) &&
+           get_priority(next, replica.name) > 0 && !are_colocated(replica, next.primary) &&
            !(witness && std::ranges::any_of(witness->slots, is_inactive));
   });
 }

@@ -64,18 +64,21 @@ Status check_failover(ClusterClient& client, Configuration configuration,
   ASSIGN_OR_RETURN(const auto leader_entries, client.read_registry(kLeaderKey));
   if (leader_entries.empty()) report_problem("etcd", "no controller is the leader; start one");
   configuration.term = {};
-  for (const auto& [node, zone] : nodes) {
+  for (const auto& [node, zone, failure_domain] : nodes) {
     if (const Status status = check_zone(cluster, zone); !status) {
       report_problem(node.name, status.error().message);
     }
-    cluster.store_node({node.name, NodeKind::kDatabase, zone, node.address});
+    cluster.store_node({.name = node.name,
+                        .kind = NodeKind::kDatabase,
+                        .zone = zone,
+                        .address = node.address,
+                        .failure_domain = failure_domain});
     std::string& witness = configuration.witness.name;
     const bool is_primary = node.name == configuration.primary.name;
+    PlacementRequest placement{configuration.stream, zone, witness};
+    separate_from_node(cluster, node.name, placement);
     const Result<std::string> host =
-        is_primary && !witness.empty()
-            ? witness
-            : choose_host(cluster, {configuration.stream, zone, witness,
-                                    list_colocated_hosts(cluster, node.name)});
+        is_primary && !witness.empty() ? witness : choose_host(cluster, placement);
     if (!host) report_problem(node.name, host.error().message);
     if (is_primary) witness = host.value_or("");
     std::optional<CandidateCheck> check;

@@ -324,7 +324,7 @@ class Rejoin {
       for (const SlotStatus& other : witness.slots) {
         const Member* replica = find_member(active_.replicas, other.slot.replica);
         if (!replica || replica->name == request_.node || other.slot.state != SlotState::kActive ||
-            are_colocated(active_.primary.address, replica->address)) {
+            are_colocated(active_.primary, *replica)) {
           continue;
         }
         is_connected |= other.is_connected;

@@ -28,7 +28,12 @@ Lsn SlotTracker::get_unreported_lsn(uint64_t cap_bytes) const {
 bool SlotTracker::is_colocated(const Slot& slot) const {
   const Configuration& configuration = context_.metadata.configuration;
   const Member* replica = find_member(configuration.replicas, slot.replica);
-  return replica && are_colocated(replica->address, configuration.primary.address);
+  if (!replica || !are_colocated(*replica, configuration.primary)) return false;
+  // Without a replica outside the primary's failure domain, one on another machine is the best.
+  return are_on_same_machine(replica->address, configuration.primary.address) ||
+         !std::ranges::all_of(configuration.replicas, [&](const Member& other) {
+           return are_colocated(other, configuration.primary);
+         });
 }
 
 bool SlotTracker::is_removal_prepared(const Slot& slot) const {

@@ -31,6 +31,7 @@ def add_up_arguments(parser: ArgumentParser) -> None:
         ("--replicas", 0, 32, 2, "replicas per stream, alternately in east and west"),
         ("--log-hosts", 1, 100, 2, "log hosts in home; east and west have up to 2"),
         ("--witnesses", 1, 2, 1, "witnesses per stream"),
+        ("--failure-domains", 0, 100, 0, "failure domains per region; 0 names none"),
     ):
         add(
             flag,

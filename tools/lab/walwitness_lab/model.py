@@ -53,6 +53,7 @@ class Options:
     object_store: str | None = None
     object_store_endpoint: str | None = None
     parallel_flush: bool = False
+    failure_domains: int = 0
 
 
 @dataclass
@@ -70,6 +71,12 @@ class Node:
     metrics_port: int | None = None
     http_port: int | None = None
     """Set if the node has an agent."""
+    failure_domain: str | None = None
+
+    @property
+    def location(self) -> str:
+        """ZONE or ZONE/DOMAIN."""
+        return "/".join(filter(None, (self.region, self.failure_domain)))
 
     @property
     def agent_name(self) -> str:

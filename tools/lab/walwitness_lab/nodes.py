@@ -44,10 +44,18 @@ def define_node(lab: Lab, name: str, kind: str, region: str, stream: str | None 
     }
     parent = parents.get(kind)
     data_directory = (lab.get_external_directory(parent) if parent else lab.directory) / "data"
-    lab.nodes.append(
-        Node(name, kind, region, len(lab.nodes) + 1, str(data_directory / name), stream)
-    )
-    return lab.nodes[-1]
+    node = Node(name, kind, region, len(lab.nodes) + 1, str(data_directory / name), stream)
+    node.failure_domain = choose_failure_domain(lab, node)
+    lab.nodes.append(node)
+    return node
+
+
+def choose_failure_domain(lab: Lab, node: Node) -> str | None:
+    """Assigns a region's nodes of each kind to its domains in round-robin order."""
+    if lab.options.failure_domains == 0:
+        return None
+    index = len(lab.select_nodes(node.kind, node.region)) % lab.options.failure_domains
+    return f"{node.region}-{index}"
 
 
 def define_database_node(lab: Lab, stream: str, region: str) -> Node:

@@ -243,7 +243,7 @@ def write_private_file(path: Path, text: str) -> None:
 
 
 def describe_node(node: Node) -> str:
-    return f"{node.name}={node.client_address}@{node.region}"
+    return f"{node.name}={node.client_address}@{node.location}"
 
 
 def format_conninfo(node: Node) -> str:

@@ -18,6 +18,8 @@ def build_server_flags(
     """Returns the flags that all servers share and `defaults`, unless `overrides` sets them."""
     etcd_urls = get_client_urls(lab, node.region)
     flags: dict[str, object] = {"name": node.name, "zone": node.region, "etcd": etcd_urls}
+    if node.failure_domain:
+        flags["failure-domain"] = node.failure_domain
     overridden_flags = {argument.partition("=")[0] for argument in overrides}
     for name, path in get_tls_files(lab, get_identity(node)).items():
         flags[f"tls-{name}"] = path
@@ -72,6 +74,9 @@ def build_controller_command(lab: Lab, node: Node) -> Command:
     flags = build_server_flags(lab, node, defaults, lab.options.controller_flags)
     if lab.options.no_auto_failover:
         flags.append("--no-auto-failover")
+    for member in lab.select_nodes("etcd"):
+        if member.failure_domain:
+            flags.append(f"--etcd-failure-domain={member.client_address}={member.location}")
     return Command([WALWITNESS, "controller", *flags], get_server_environment(lab, node))
 
 
@@ -110,7 +115,8 @@ def run_walwitness(arguments: Sequence[str], unreported_arguments: Sequence[str]
 
 
 def get_placement_flags(lab: Lab, replicas: Sequence[Node], host: Node) -> list[str]:
-    flags = [f"--log-host={host.name}"]
+    # With failure domains, the product's own placement keeps the host apart from the primary.
+    flags = [] if lab.options.failure_domains else [f"--log-host={host.name}"]
     if lab.options.witnesses > 1:
         flags.append(f"--witnesses={lab.options.witnesses}")
     if lab.options.parallel_flush:

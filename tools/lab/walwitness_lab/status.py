@@ -18,6 +18,7 @@ def describe_node(lab: Lab, node: Node) -> dict[str, Any]:
         "kind": node.kind,
         "stream": node.stream,
         "region": node.region,
+        "failure_domain": node.failure_domain,
         "pid": process.pid if process else None,
         "state": process.get_state() if process else "dead",
         "address": node.client_address,
