@@ -25,6 +25,8 @@ from postgres_node_checks import WalComparison, check_balances, check_dumps, che
 from postgres_stream import parse_lsn
 
 LAB_FLAGS = (f"--stream-cap={CAP_MEBIBYTES}MiB",)
+# With --parallel-flush, a killed primary can lack this much of the WAL that it has sent.
+MAX_UNFLUSHED_BYTES = 1 << 20
 FAULTS = {fault.__name__: fault for fault in FAILOVER_FAULTS + OTHER_FAULTS}
 
 
@@ -75,12 +77,15 @@ class Campaign:
 
     def compare_wal_of_old_primary(self, old_primary):
         """Runs before a rejoin replaces the old primary's files."""
-        primary = self.lab.get_stream()["primary"]
+        entry = self.lab.get_stream()
+        primary = entry["primary"]
         paths = sorted(self.lab.get_data_directory(primary).glob("pg_wal/*.history"))
         lines = paths[-1].read_text().split("\n") if paths else []
         switch_lsns = (parse_lsn(line.split()[1]) for line in lines if line)
         end_lsn = next((lsn for lsn in switch_lsns if lsn >= self.compared_lsn), None)
         if primary != old_primary and end_lsn:
+            if entry["has_parallel_flush"]:
+                end_lsn = max(self.compared_lsn, end_lsn - MAX_UNFLUSHED_BYTES)
             self.compare_wal(old_primary, primary, end_lsn)
 
     def start_dead_nodes(self):
