@@ -30,11 +30,11 @@ def get_witness_names(lab):
     }
 
 
-def attach_stream(lab, *flags):
+def attach_stream(lab, *flags, witness_count=2):
     for name in lab.list_database_nodes():
         role, node = "primary" if name == HOME_NODE else "standby", lab.nodes[name]
         flags += (f"--{role}={name}={node['address']}@{node['region']}",)
-    lab.run_walwitness("postgres", "attach", STREAM, "--witnesses=2", *flags)
+    lab.run_walwitness("postgres", "attach", STREAM, f"--witnesses={witness_count}", *flags)
 
 
 def test_removed_owner_that_no_controller_reaches_gets_no_more_wal(start_postgres):

@@ -100,13 +100,14 @@ class Simulation {
     for (const Stream* stream : cluster_.list_live_streams()) {
       if (report_.has_violation() || stream->record.active.replicas.size() < 2) continue;
       Node& node = *stopped_nodes.emplace_back(cluster_.list_members(*stream).back());
-      node.restart_time = world_.get_time() + 3s;
+      node.restart_time = TimePoint::max();
       if (node.is_running()) node.process->crash();
     }
     for (int round = 0; round < 2 && !stopped_nodes.empty(); ++round) {
       world_.run_for(1s);
       wait_for_streams("commit_waits_for_store", create_progress_check());
     }
+    for (Node* node : stopped_nodes) node->restart_time = {};
     store_->stop_faults();
   }
 

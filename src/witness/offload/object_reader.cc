@@ -17,33 +17,38 @@ constexpr uint64_t kDecodeBytes = 2 * kMiB;
 
 }  // namespace
 
-void ObjectReader::read_object(const ObjectId& id, Lsn begin_lsn, size_t max_bytes,
+void ObjectReader::read_object(const ObjectId& id, Lsn begin_lsn, size_t max_bytes, bool is_urgent,
                                Callback<Bytes> on_done) {
-  Download* download = acquire_download(id, context_.options.download_budget_bytes);
-  if (!download) {
-    return fail_read(std::move(on_done),
-                     last_error_.value_or(Error{ErrorCode::kUnavailable,
-                                                "the memory for downloaded objects is exhausted"}));
-  }
+  Download* download = acquire_download(id, /*may_create=*/true);
+  if (!download) return fail_read(std::move(on_done), *last_error_);
   download->reads.push_back({begin_lsn, max_bytes, std::move(on_done)});
+  start_download(*download, is_urgent ? UINT64_MAX : context_.options.download_budget_bytes);
   serve_reads(*download);
 }
 
 void ObjectReader::prefetch_object(const ObjectId& id) {
   // The rest of the budget is for the objects on which a reader waits.
-  acquire_download(id, context_.options.download_budget_bytes / 3 * 2);
+  const uint64_t budget_bytes = context_.options.download_budget_bytes / 3 * 2;
+  if (Download* download = acquire_download(id, context_.host.download_bytes < budget_bytes))
+    start_download(*download, budget_bytes);
 }
 
-ObjectReader::Download* ObjectReader::acquire_download(const ObjectId& id, uint64_t budget_bytes) {
+ObjectReader::Download* ObjectReader::acquire_download(const ObjectId& id, bool may_create) {
   const TimePoint now = context_.loop.get_time();
   auto download = std::ranges::find(downloads_, id, &Download::id);
   if (download == downloads_.end()) {
-    if (now < retry_time_ || context_.host.download_bytes >= budget_bytes) return nullptr;
+    if (!may_create || (last_error_ && now < retry_time_)) return nullptr;
     download = downloads_.emplace(downloads_.end(), id, context_.host.download_bytes);
-    request_object(*download);
   }
   download->expiry_time = now + kUnusedObjectTimeout;
   return &*download;
+}
+
+void ObjectReader::start_download(Download& download, uint64_t budget_bytes) {
+  if (download.is_started || context_.host.download_bytes >= budget_bytes) return;
+  download.is_started = true;
+  download.charge.set_byte_count(download.id.end_lsn - download.id.begin_lsn);
+  request_object(download);
 }
 
 void ObjectReader::request_object(Download& download) {
@@ -154,10 +159,12 @@ void ObjectReader::cancel_reads() {
   }
 }
 
-void ObjectReader::drop_unused_objects(TimePoint now) {
+void ObjectReader::handle_tick(TimePoint now) {
   downloads_.remove_if([&](const Download& download) {
     return download.reads.empty() && now >= download.expiry_time;
   });
+  for (Download& download : downloads_)
+    start_download(download, context_.options.download_budget_bytes);
   if (now >= retry_time_ + kErrorTimeout) last_error_.reset();
 }
 

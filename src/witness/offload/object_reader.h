@@ -19,7 +19,9 @@ class ObjectReader {
 
   /// Reads between 1 and `max_bytes` bytes at `begin_lsn`, which `id` contains. Fails with
   /// kCorruption after on_lost, and with kUnavailable for any error that a retry can overcome.
-  void read_object(const ObjectId& id, Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done);
+  /// Waits for the host's memory budget, unless `is_urgent`.
+  void read_object(const ObjectId& id, Lsn begin_lsn, size_t max_bytes, bool is_urgent,
+                   Callback<Bytes> on_done);
   /// Completes a read that cannot start, outside of the call.
   void fail_read(Callback<Bytes> on_done, const Error& error) {
     complete_read(std::move(on_done), make_error(error));
@@ -28,7 +30,8 @@ class ObjectReader {
   void prefetch_object(const ObjectId& id);
   /// Drops all objects, and fails the pending reads.
   void cancel_reads();
-  void drop_unused_objects(TimePoint now);
+  /// Drops the unused objects, and starts the downloads that wait for memory.
+  void handle_tick(TimePoint now);
   /// Returns the error of the last download, if that was recent.
   const std::optional<Error>& get_last_error() const { return last_error_; }
 
@@ -40,7 +43,7 @@ class ObjectReader {
   };
   struct Download {
     Download(ObjectId object_id, std::atomic<uint64_t>& total_bytes)
-        : id(std::move(object_id)), charge(total_bytes, id.end_lsn - id.begin_lsn) {}
+        : id(std::move(object_id)), charge(total_bytes, 0) {}
 
     ObjectId id;
     MemoryCharge charge;
@@ -49,14 +52,16 @@ class ObjectReader {
     /// The verified log of each block, from its decompression until its last byte is read.
     std::vector<Bytes> block_logs;
     std::vector<PendingRead> reads;
+    bool is_started = false;
     bool is_decoding = false;
     bool is_second_attempt = false;
     TimePoint expiry_time;
     Lifetime lifetime;
   };
 
-  /// Returns nullptr if the object is not here, and its download cannot start.
-  Download* acquire_download(const ObjectId& id, uint64_t budget_bytes);
+  /// Returns nullptr if the object is not here, and either a retry is not due or not `may_create`.
+  Download* acquire_download(const ObjectId& id, bool may_create);
+  void start_download(Download& download, uint64_t budget_bytes);
   void request_object(Download& download);
   void serve_reads(Download& download);
   void decode_blocks(Download& download, size_t first_index);

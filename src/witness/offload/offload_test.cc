@@ -161,6 +161,24 @@ TEST_F(OffloadTest, KeepsTheSlotsWhenRestartedWithoutTheStore) {
   expect_whole_log(stream_, *open_reader(stream_, "west"));
 }
 
+TEST_F(OffloadTest, ReadersWaitForMemoryExceptThoseOfASealedStream) {
+  host_.options.stream.download_budget_bytes = 1;
+  restart_host(host_);
+  writer_ = open_writer(stream_);
+  offload_backlog(kMiB);
+  const Lsn end_lsn{8 * kObjectBytes};
+  TimePoint start_time = world_.get_time();
+  EXPECT_EQ(get_value(read_log(stream_, host_, Lsn{}, end_lsn)).data,
+            stream_.log.substr(0, end_lsn.value));
+  EXPECT_GT(world_.get_time() - start_time, 700ms);
+
+  get_value(call(host_, Seal{stream_.configuration, Term{2}}));
+  start_time = world_.get_time();
+  EXPECT_EQ(get_value(read_log(stream_, host_, Lsn{}, end_lsn)).data,
+            stream_.log.substr(0, end_lsn.value));
+  EXPECT_LT(world_.get_time() - start_time, 300ms);
+}
+
 TEST_F(OffloadTest, RestartsWithTwoHoursOfBacklogInEachOf40Streams) {
   constexpr Lsn kEndLsn{432'000'000'000 / kObjectGridBytes * kObjectGridBytes};
   host_.options.stream.object_bytes = kObjectGridBytes;

@@ -133,7 +133,9 @@ void OffloadedLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done
     return reader_.fail_read(std::move(on_done), status.error());
   const OffloadedRun* run = find_offloaded_run(state_.runs, begin_lsn);
   ObjectId id = locate_object(*run, begin_lsn);
-  reader_.read_object(id, begin_lsn, std::min(max_bytes, run->end_lsn - begin_lsn),
+  // Commits wait while a new primary or witness copies the log of a sealed stream.
+  const bool is_urgent = metadata_.promised_term > metadata_.configuration.term;
+  reader_.read_object(id, begin_lsn, std::min(max_bytes, run->end_lsn - begin_lsn), is_urgent,
                       std::move(on_done));
   for (size_t count = 0; count < kPrefetchCount; ++count) {
     const Lsn next_lsn = std::min(id.end_lsn, run->end_lsn);

@@ -50,7 +50,7 @@ class OffloadedLog {
 
   /// As ObjectReader::read_object. A run must contain `begin_lsn`. A lost object leaves its run.
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done);
-  void handle_tick(TimePoint now) { reader_.drop_unused_objects(now); }
+  void handle_tick(TimePoint now) { reader_.handle_tick(now); }
 
  private:
   bool store_runs(const OffloadedRuns& added);

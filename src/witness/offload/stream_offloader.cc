@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kArchiveLagFactor = 32;
 /// The tail keeps log from this fraction of the lag that starts an upload.
 constexpr uint64_t kHoldDivisor = 4;
+/// The lag of a disconnected replica will grow, so its log is uploaded before it leaves the memory.
+constexpr uint64_t kOfflineDivisor = 4;
 constexpr Duration kSearchRetryDelay = std::chrono::seconds(1);
 /// The status of all streams must fit in one frame.
 constexpr size_t kMaxErrorBytes = 512;
@@ -66,16 +68,20 @@ Lsn StreamOffloader::get_needed_lsn() const {
 }
 
 bool StreamOffloader::is_lagging(const StreamLimits& limits, uint64_t divisor) const {
-  const auto exceeds_limit = [&](Lsn lsn, uint64_t lag_bytes) {
-    return context_.get_commit_lsn() - lsn > std::min(lag_bytes, limits.cap_bytes / 4) / divisor;
+  const auto limit_lag = [&](uint64_t lag_bytes) {
+    return std::min(lag_bytes, limits.cap_bytes / 4) / divisor;
   };
+  const Lsn commit_lsn = context_.get_commit_lsn();
   const uint64_t lag_bytes = context_.shard.options.offload_lag_bytes;
   const ArchiveState& archive = context_.metadata.archive;
-  return (archive.archived_lsn &&
-          exceeds_limit(archive.retained_lsn, kArchiveLagFactor * lag_bytes)) ||
-         std::ranges::any_of(context_.metadata.slot_table.slots, [&](const Slot& slot) {
-           return slots_.is_retained(slot) && exceeds_limit(slot.flush_lsn, lag_bytes);
-         });
+  if (archive.archived_lsn &&
+      commit_lsn - archive.retained_lsn > limit_lag(kArchiveLagFactor * lag_bytes))
+    return true;
+  return std::ranges::any_of(context_.metadata.slot_table.slots, [&](const Slot& slot) {
+    return slots_.is_retained(slot) &&
+           commit_lsn - slot.flush_lsn >
+               limit_lag(lag_bytes) / (slots_.is_connected(slot) ? 1 : kOfflineDivisor);
+  });
 }
 
 bool StreamOffloader::is_working() const {

@@ -9,7 +9,6 @@ namespace {
 
 /// At 60 MB/s, a stream keeps up with a store that takes 2 s per object.
 constexpr size_t kMaxUploadCount = 8;
-constexpr size_t kMaxReadingUploadCount = 3;
 /// The shard's other streams wait while it verifies the result of one read.
 constexpr uint64_t kMaxDiskReadBytes = 256 * kKiB;
 constexpr uint64_t kMaxHeldObjectCount = 3;
@@ -38,9 +37,9 @@ void Uploader::start_uploads() {
     std::optional<ObjectId> id = find_next_object(lsn);
     if (!id) return;
     lsn = id->end_lsn;
-    const size_t reading_count =
-        std::ranges::count(uploads_, Upload::State::kReading, &Upload::state);
-    if (id->begin_lsn < tail_lsn && reading_count >= kMaxReadingUploadCount) {
+    // Reads share a paced rate, and only the oldest object lets the device free log.
+    if (id->begin_lsn < tail_lsn &&
+        std::ranges::count(uploads_, Upload::State::kReading, &Upload::state) > 0) {
       // Newer log goes first, because it would otherwise have to be read from the device too.
       lsn = std::max(lsn, Lsn{(tail_lsn.value + grid_bytes - 1) / grid_bytes * grid_bytes});
       continue;
@@ -92,6 +91,7 @@ void Uploader::read_log(Upload& upload, Lsn lsn) {
                       const Lsn next_lsn = lsn + data->size();
                       upload.parts.push_back(std::move(*data));
                       read_log(upload, next_lsn);
+                      if (upload.state != Upload::State::kReading) on_progress_();
                     }));
 }
 
@@ -109,7 +109,7 @@ void Uploader::encode_log(Upload& upload) {
         upload.charge.set_byte_count(object_bytes);
         upload.parts = std::move(object);
         send_object(upload);
-        on_uploaded_();
+        on_progress_();
       });
 }
 
@@ -131,7 +131,7 @@ void Uploader::send_object(Upload& upload) {
     last_error_.reset();
     retry_delay_.reset();
     retry_time_ = {};
-    on_uploaded_();
+    on_progress_();
   };
   context_.shard.offload.host.store->put_object(context_.shard.loop, format_object_key(upload.id),
                                                 upload.parts, PutMode::kReplace,

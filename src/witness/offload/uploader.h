@@ -12,9 +12,9 @@ namespace walwitness {
 /// log from `tail` as far as that has it, and otherwise from the device.
 class Uploader {
  public:
-  /// `on_uploaded` is called when another upload may start.
-  Uploader(StreamContext context, const LogQueue& tail, Task on_uploaded)
-      : context_(context), tail_(tail), on_uploaded_(std::move(on_uploaded)) {}
+  /// `on_progress` is called when another upload may start.
+  Uploader(StreamContext context, const LogQueue& tail, Task on_progress)
+      : context_(context), tail_(tail), on_progress_(std::move(on_progress)) {}
 
   /// Starts the objects that are complete, as far as the limits allow.
   void start_uploads();
@@ -56,7 +56,7 @@ class Uploader {
   StreamContext context_;
   OffloadedLog& offloaded_ = context_.log.get_offloaded_log();
   const LogQueue& tail_;
-  Task on_uploaded_;
+  Task on_progress_;
   std::list<Upload> uploads_;
   /// The highest end of an upload that has started.
   Lsn started_lsn_;

@@ -35,7 +35,8 @@ struct StreamOptions {
 
   /// kObjectGridBytes, on which all hosts must agree. Only tests set another value.
   uint64_t object_bytes = 16 * kMiB;
-  /// Log is uploaded while a slot lags by more than this, or than a quarter of the cap.
+  /// Log is uploaded while a slot lags by more than this, or than a quarter of the cap. A
+  /// quarter of that suffices for a disconnected replica.
   uint64_t offload_lag_bytes = 32 * kMiB;
   /// The default stream cap. Two hours at 60 MB/s stay below the 3/4 at which throttling begins.
   uint64_t offload_cap_bytes = 600 * kGiB;

@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""Measures commits while a region is offline, returns, and the object store fails.
+
+Runs `walwitness-bench witness` with PostgreSQL's protocol and TLS against a log host whose object
+store is a directory. One of the two standbys of every stream is offline. Run it from the project's
+root. See docs/object-store.md.
+"""
+import argparse
+import json
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+BENCH_PROGRAM = "build/release/bin/walwitness-bench"
+STREAM_COUNT = 40
+WINDOW_SECONDS = 2
+REPORT_FIELDS = """valid failed_commits broken_slots mb_per_s p99_us offline_p99_us catch_up_p99_us
+    catch_up_backlog_mb catch_up_loaded_mb_per_s catch_up_start_s catch_up_end_s peak_live_ratio
+    disk_bytes_per_log_byte witness_cpu_cores witness_rss_mb cpu_steal_percent errors""".split()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--directory", required=True, help="on the journal's device")
+    add("--store-directory", default="/dev/shm", help="on another device (default: %(default)s)")
+    add("--wal", required=True, help="from scripts/generate-pgbench-wal.sh")
+    add("--rate", default="400000", help="commits per second (default: %(default)s)")
+    add("--capacity", default="6GiB", help="of the journal (default: %(default)s)")
+    add("--before", type=int, default=10, metavar="SECONDS", help="load before the outage")
+    add("--outage", type=int, default=110, metavar="SECONDS", help="0 gives a control run")
+    add("--after", type=int, default=110, metavar="SECONDS", help="load after the outage")
+    add("--store-down-at", type=int, metavar="SECONDS", help="after the first upload")
+    add("--store-down-for", type=int, default=4, metavar="SECONDS")
+    return parser.parse_args()
+
+
+def find_free_url() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"http://127.0.0.1:{server.getsockname()[1]}"
+
+
+def build_command(arguments: argparse.Namespace, etcd_url: str, store: Path) -> list[str]:
+    command = [
+        BENCH_PROGRAM, "witness", "--json", "--tls", f"--directory={arguments.directory}",
+        f"--postgres-wal={arguments.wal}", f"--rate={arguments.rate}", f"--streams={STREAM_COUNT}",
+        f"--window={WINDOW_SECONDS}s", f"--scratch-etcd={etcd_url}",
+        f"--duration={arguments.before + arguments.outage + arguments.after}s",
+        f"--witness-flags=--capacity {arguments.capacity} --object-store file://{store}"]
+    if arguments.outage > 0:
+        command += [f"--offline-streams={STREAM_COUNT}", f"--offline-at={arguments.before}s",
+                    f"--offline-for={arguments.outage}s"]
+    return command
+
+
+def interrupt_store(arguments: argparse.Namespace, store: Path,
+                    bench: subprocess.Popen[bytes]) -> None:
+    while bench.poll() is None and not (store / "v1").exists():
+        time.sleep(0.1)
+    time.sleep(arguments.store_down_at)
+    hidden_store = store.rename(store.with_name("unavailable"))
+    time.sleep(arguments.store_down_for)
+    hidden_store.rename(store)
+
+
+def run_benchmark(arguments: argparse.Namespace, scratch: Path) -> Any:
+    store = scratch / "store"
+    store.mkdir()
+    etcd_url = find_free_url()
+    etcd = subprocess.Popen(
+        ["etcd", f"--data-dir={scratch}/etcd", f"--listen-client-urls={etcd_url}",
+         f"--advertise-client-urls={etcd_url}", f"--listen-peer-urls={find_free_url()}"],
+        stderr=subprocess.DEVNULL)
+    try:
+        subprocess.run(["etcdctl", f"--endpoints={etcd_url}", "--dial-timeout=30s",
+                        "--command-timeout=30s", "get", "ready"], check=True)
+        with tempfile.TemporaryFile(dir=scratch) as output:
+            with subprocess.Popen(build_command(arguments, etcd_url, store), stdout=output) as bench:
+                if arguments.store_down_at is not None:
+                    interrupt_store(arguments, store, bench)
+            if output.tell() == 0:
+                sys.exit(bench.returncode)
+            output.seek(0)
+            return json.load(output)
+    finally:
+        etcd.kill()
+        etcd.wait()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory(dir=arguments.store_directory) as scratch:
+        report = run_benchmark(arguments, Path(scratch))
+    latencies = [min(window["p99_us"] / 1e3, 9999) for window in report["windows"]]
+    outage_index = arguments.before // WINDOW_SECONDS
+    return_index = (arguments.before + arguments.outage) // WINDOW_SECONDS
+    print(f"p99 in ms of each {WINDOW_SECONDS} s")
+    for phase, values in (("before", latencies[:outage_index]),
+                          ("outage", latencies[outage_index:return_index]),
+                          ("after", latencies[return_index:])):
+        print(phase, *(f"{value:.1f}" for value in values))
+    print(*(f"{name}={report[name]}" for name in REPORT_FIELDS if name in report))
+
+
+if __name__ == "__main__":
+    main()
