@@ -31,12 +31,7 @@ class ObjectServer::Client final : public ObjectStore {
                           if (entry == server.objects.end() || server.options.appears_empty)
                             return make_error(ErrorCode::kNotFound, "no object has the key {}",
                                               key);
-                          Random& random = server.world_.get_random();
-                          if (!random.draw_bool(server.options.transfer_error_probability))
-                            return entry->second;
-                          std::string content(entry->second.view());
-                          content[random.draw_below(content.size())] ^= 1;
-                          return Bytes(std::move(content));
+                          return entry->second;
                         });
   }
 

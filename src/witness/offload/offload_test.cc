@@ -75,6 +75,17 @@ TEST_F(OffloadTest, CommitsWhileTheStoreIsDownAndResumesByItself) {
   expect_whole_log(stream_, *open_reader(stream_, "west"));
 }
 
+TEST_F(OffloadTest, CurrentReplicaNeedsNoStore) {
+  offload_backlog(kMiB);
+  const Lsn east_lsn = stream_.get_end_lsn();
+  east_.reset();
+  commit_steadily(1);
+  wait_for_uploads(host_);
+  ASSERT_GT(get_status(stream_, host_).offload.runs.back().end_lsn, east_lsn);
+  server_.options.is_down = true;
+  expect_whole_log(stream_, *open_reader(stream_, "east", east_lsn));
+}
+
 TEST_F(OffloadTest, HostCapLimitsWhatTheStoreDoesNotTake) {
   offload_backlog(2 * kCapacityBytes);
   server_.options.are_puts_blocked = true;

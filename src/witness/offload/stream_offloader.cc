@@ -146,6 +146,18 @@ Lsn StreamOffloader::get_offloaded_lsn() const {
   return may_find_more ? device_lsn : std::min(device_lsn, runs.back().end_lsn);
 }
 
+Lsn StreamOffloader::get_local_lsn(const StreamLimits& limits) const {
+  const Lsn commit_lsn = context_.get_commit_lsn();
+  const uint64_t lag_bytes =
+      std::min(context_.shard.options.offload_lag_bytes, limits.cap_bytes / 4);
+  Lsn lsn = commit_lsn;
+  for (const Slot& slot : context_.metadata.slot_table.slots) {
+    if (slots_.is_retained(slot) && commit_lsn - slot.flush_lsn <= lag_bytes)
+      lsn = std::min(lsn, slot.flush_lsn);
+  }
+  return context_.adapter.get_retained_lsn(lsn);
+}
+
 void StreamOffloader::fill_status(StreamStatus& status) const {
   status.needed_lsn = context_.store.get_durable_floor_lsn();
   if (context_.is_mirror()) {

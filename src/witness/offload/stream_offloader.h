@@ -20,6 +20,9 @@ class StreamOffloader {
   bool is_searching() const { return search_state_ != SearchState::kDone && may_find_log(); }
   /// See StreamLimits::offloaded_lsn.
   Lsn get_offloaded_lsn() const;
+  /// Returns the position from which the log stays on the device also if it is offloaded, so that
+  /// neither the primary nor a current replica needs the store to reconnect or to take over.
+  Lsn get_local_lsn(const StreamLimits& limits) const;
   void fill_status(StreamStatus& status) const;
 
  private:

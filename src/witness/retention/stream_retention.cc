@@ -199,7 +199,7 @@ void StreamRetention::release_log() {
   durable_lsn = std::min(durable_lsn, slots_.get_unreported_lsn(limits_.cap_bytes));
   archive_.enforce_cap(context_.get_commit_lsn(), limits_);
   const Lsn needed_lsn = std::min(get_needed_lsn(), context_.adapter.get_retained_lsn(durable_lsn));
-  context_.log.release(needed_lsn);
+  context_.log.release(needed_lsn, offloader_.get_local_lsn(limits_));
   // A mirror keeps the owner's runs also for the slots that exceed its own cap.
   OffloadedLog& offloaded = context_.log.get_offloaded_log();
   if (!context_.is_mirror() && (offloaded.has_store() || offloaded.find_record()))

@@ -290,14 +290,15 @@ void StreamLog::clear() {
   while (!runs_.empty()) remove_run(runs_.begin()->first);
 }
 
-void StreamLog::release(Lsn needed_lsn) {
+void StreamLog::release(Lsn needed_lsn, Lsn local_lsn) {
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     auto& [run_id, run] = *entry++;
     LogStore& store = *run.store;
-    const Lsn start_lsn = offloaded_.skip_durable_log(std::max(needed_lsn, run.get_start_lsn()));
+    const Lsn first_lsn = std::max(needed_lsn, run.get_start_lsn());
+    const Lsn offloaded_lsn = std::min(offloaded_.skip_durable_log(first_lsn), local_lsn);
+    const Lsn start_lsn = offloaded_lsn > first_lsn ? offloaded_lsn : needed_lsn;
     if (&store != head_ && &store != fetch_target_ &&
-        run_id != metadata_store_.get_durable_head() && run.get_write_lsn() <= start_lsn &&
-        (start_lsn <= needed_lsn || start_lsn > run.get_start_lsn())) {
+        run_id != metadata_store_.get_durable_head() && run.get_write_lsn() <= start_lsn) {
       remove_run(run_id);
     } else if (start_lsn > run.get_start_lsn()) {
       store.release(

@@ -75,8 +75,9 @@ class StreamLog {
   void discard_orphans();
   /// Discards every run. Cancels a fetch.
   void clear();
-  /// Frees the device's log below `needed_lsn`, and each run's durably offloaded start.
-  void release(Lsn needed_lsn);
+  /// Frees the device's log below `needed_lsn`, and each run's durably offloaded start below
+  /// `local_lsn`.
+  void release(Lsn needed_lsn, Lsn local_lsn = {});
   /// Completes when all earlier changes to the remaining runs are durable.
   void flush(Callback<void> on_done);
 
