@@ -57,6 +57,20 @@ TEST_F(OffloadHandoverTest, SuccessorWaitsForAStoreThatIsDown) {
   expect_whole_log(stream_, *open_reader(stream_, "west"));
 }
 
+TEST_F(OffloadHandoverTest, SuccessorWaitsForTheRegistry) {
+  world_.get_registry_server().set_partitioned(successor_.machine, true);
+  offload_backlog(2 * kCapacityBytes);
+  publish_offload_record(stream_, host_);
+  stream_.start_lsn = Lsn{stream_.log.size() - 4 * kObjectBytes};
+  replace_destroyed_host(stream_.get_end_lsn());
+  const auto east = open_reader(stream_, "east", stream_.get_end_lsn());
+  world_.run_for(10s);
+  EXPECT_EQ(get_state("west", &successor_), SlotState::kActive);
+
+  world_.get_registry_server().set_partitioned(successor_.machine, false);
+  expect_whole_log(stream_, *open_reader(stream_, "west"));
+}
+
 TEST_F(OffloadHandoverTest, SuccessorCopiesNoOffloadedLogWhenEveryReplicaLags) {
   publish_offload_record(stream_, host_);
   commit_steadily(3 * kCapacityBytes);

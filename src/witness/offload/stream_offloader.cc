@@ -89,8 +89,10 @@ bool StreamOffloader::is_working() const {
   return offloaded_.find_record() && offloaded_.check_readable();
 }
 
+/// A term can start before the watch has delivered the stream's records.
 bool StreamOffloader::may_find_log() const {
-  return context_.shard.offload.host.store && !context_.is_mirror() && offloaded_.find_record();
+  return context_.shard.offload.host.store && !context_.is_mirror() &&
+         (offloaded_.find_record() || !offloaded_.is_recorded_owner(context_.shard.witness_name));
 }
 
 /// The registry's runs can be older than the objects, and the device or a source may lack the rest.
@@ -99,7 +101,7 @@ void StreamOffloader::review_search() {
   const TimePoint now = context_.shard.loop.get_time();
   if (!context_.log.find_gap({get_needed_lsn(), context_.get_commit_lsn()})) {
     search_state_ = SearchState::kDone;
-  } else if (now >= search_time_) {
+  } else if (now >= search_time_ && offloaded_.find_record()) {
     search_state_ = SearchState::kRunning;
     if (const Status status = offloaded_.check_store(); !status)
       return finish_search(make_error(status.error()));
