@@ -30,6 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--store-directory", default="/dev/shm", help="on another device (default: %(default)s)")
     add("--wal", required=True, help="from scripts/generate-pgbench-wal.sh")
     add("--rate", default="400000", help="commits per second (default: %(default)s)")
+    add("--stream-skew", default="0.5", help="Zipf exponent (default: %(default)s)")
     add("--capacity", default="6GiB", help="of the journal (default: %(default)s)")
     add("--before", type=int, default=10, metavar="SECONDS", help="load before the outage")
     add("--outage", type=int, default=110, metavar="SECONDS", help="0 gives a control run")
@@ -49,6 +50,7 @@ def build_command(arguments: argparse.Namespace, etcd_url: str, store: Path) -> 
         BENCH_PROGRAM, "witness", "--json", "--tls", f"--directory={arguments.directory}",
         f"--postgres-wal={arguments.wal}", f"--rate={arguments.rate}", f"--streams={STREAM_COUNT}",
         f"--window={WINDOW_SECONDS}s", f"--scratch-etcd={etcd_url}",
+        f"--stream-skew={arguments.stream_skew}",
         f"--duration={arguments.before + arguments.outage + arguments.after}s",
         f"--witness-flags=--capacity {arguments.capacity} --object-store file://{store}"]
     if arguments.outage > 0:
@@ -79,7 +81,8 @@ def run_benchmark(arguments: argparse.Namespace, scratch: Path) -> Any:
         subprocess.run(["etcdctl", f"--endpoints={etcd_url}", "--dial-timeout=30s",
                         "--command-timeout=30s", "get", "ready"], check=True)
         with tempfile.TemporaryFile(dir=scratch) as output:
-            with subprocess.Popen(build_command(arguments, etcd_url, store), stdout=output) as bench:
+            command = build_command(arguments, etcd_url, store)
+            with subprocess.Popen(command, stdout=output) as bench:
                 if arguments.store_down_at is not None:
                     interrupt_store(arguments, store, bench)
             if output.tell() == 0:

@@ -37,6 +37,7 @@ size_t LogCursor::take_log(size_t max_bytes, std::vector<Bytes>& parts) {
     prefetched_.remove_prefix(parts.back().size());
     if (prefetched_.empty()) prefetched_ = {};
   } else if (is_in_memory()) {
+    pacer_.reset();
     next_lsn_ = std::min(next_lsn_ + size, forwarder_->get_tail().get_end_lsn());
     forwarder_->get_tail().collect_slices(begin_lsn, next_lsn_, parts);
   }
@@ -44,8 +45,24 @@ size_t LogCursor::take_log(size_t max_bytes, std::vector<Bytes>& parts) {
   return next_lsn_ - begin_lsn;
 }
 
+bool LogCursor::delay_read() {
+  if (context_.is_sealed() || !context_.log.find_local_gap({next_lsn_, next_lsn_ + 1})) {
+    pacer_.reset();
+    return false;
+  }
+  EventLoop& loop = context_.shard.loop;
+  if (!pacer_)
+    pacer_.emplace(context_.shard.offload.host, loop.get_time(), context_.get_commit_lsn());
+  const Duration delay = pacer_->compute_delay(loop.get_time(), context_.get_commit_lsn());
+  if (delay == Duration{}) return false;
+  if (!pacing_timer_) pacing_timer_ = loop.create_timer([this] { notify_if_readable(); });
+  pacing_timer_->start(delay);
+  return true;
+}
+
 void LogCursor::start_read() {
   if (!replica_.empty() && context_.log.find_gap({next_lsn_, next_lsn_ + 1})) return;
+  if (delay_read()) return;
   is_reading_ = true;
   const uint64_t size = std::min({context_.shard.options.read_bytes, kMaxDiskReadBytes,
                                   context_.get_commit_lsn() - next_lsn_});
@@ -53,6 +70,7 @@ void LogCursor::start_read() {
                     lifetime_.guard([this](Result<Bytes> data) {
                       is_reading_ = false;
                       if (data) {
+                        if (pacer_) pacer_->record_read(data->size());
                         prefetched_ = std::move(*data);
                         notify_if_readable();
                       } else if (replica_.empty() && data.error().code != ErrorCode::kUnavailable) {
@@ -88,6 +106,8 @@ void LogCursor::close(const Error& error) {
 
 void LogCursor::detach() {
   forwarder_ = nullptr;
+  pacer_.reset();
+  pacing_timer_.reset();
   lifetime_.reset();
 }
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "witness/offload/read_pacer.h"
 #include "witness/stream/stream_context.h"
 
 namespace walwitness {
@@ -38,6 +39,8 @@ class LogCursor final : public StreamReader {
  private:
   bool is_in_memory() const;
   void start_read();
+  /// Returns true if the next read is of offloaded log, and must wait for pacing_timer_.
+  bool delay_read();
 
   LogForwarder* forwarder_;
   StreamContext context_;
@@ -49,6 +52,9 @@ class LogCursor final : public StreamReader {
   /// Bytes from next_lsn_ that were read from disk.
   Bytes prefetched_;
   bool is_reading_ = false;
+  /// Exists while the reads are of offloaded log.
+  std::optional<ReadPacer> pacer_;
+  std::unique_ptr<Timer> pacing_timer_;
   Lifetime lifetime_;
 };
 

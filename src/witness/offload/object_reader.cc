@@ -47,7 +47,7 @@ ObjectReader::Download* ObjectReader::acquire_download(const ObjectId& id, bool 
 void ObjectReader::start_download(Download& download, uint64_t budget_bytes) {
   if (download.is_started || context_.host.download_bytes >= budget_bytes) return;
   download.is_started = true;
-  download.charge.set_byte_count(download.id.end_lsn - download.id.begin_lsn);
+  download.charge.set_value(download.id.end_lsn - download.id.begin_lsn);
   request_object(download);
 }
 
@@ -58,7 +58,7 @@ void ObjectReader::request_object(Download& download) {
     if (!blocks) return handle_failure(download, blocks.error());
     last_error_.reset();
     retry_delay_.reset();
-    download.charge.set_byte_count(object->size());
+    download.charge.set_value(object->size());
     download.blocks = std::move(*blocks);
     download.block_logs.assign(download.blocks.size(), {});
     serve_reads(download);

@@ -46,7 +46,7 @@ class ObjectReader {
         : id(std::move(object_id)), charge(total_bytes, 0) {}
 
     ObjectId id;
-    MemoryCharge charge;
+    CounterShare charge;
     /// Empty until the object has arrived.
     std::vector<ObjectBlock> blocks;
     /// The verified log of each block, from its decompression until its last byte is read.

@@ -23,26 +23,25 @@ struct OffloadHost {
   /// Memory of the objects that are being uploaded, and of those that are downloaded.
   std::atomic<uint64_t> upload_bytes = 0;
   std::atomic<uint64_t> download_bytes = 0;
+  /// See ReadPacer.
+  std::atomic<uint64_t> paced_reader_count = 0;
 };
 
-/// Adds a number of bytes to a counter of the OffloadHost until it is destroyed.
-class MemoryCharge {
+/// Adds a value to a counter of the OffloadHost until it is destroyed.
+class CounterShare {
  public:
-  MemoryCharge(std::atomic<uint64_t>& total_bytes, uint64_t byte_count)
-      : total_bytes_(total_bytes) {
-    set_byte_count(byte_count);
+  CounterShare(std::atomic<uint64_t>& counter, uint64_t value) : counter_(counter) {
+    set_value(value);
   }
-  MemoryCharge(const MemoryCharge&) = delete;
-  MemoryCharge& operator=(const MemoryCharge&) = delete;
-  ~MemoryCharge() { set_byte_count(0); }
+  CounterShare(const CounterShare&) = delete;
+  CounterShare& operator=(const CounterShare&) = delete;
+  ~CounterShare() { set_value(0); }
 
-  void set_byte_count(uint64_t byte_count) {
-    total_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
-  }
+  void set_value(uint64_t value) { counter_ += value - std::exchange(value_, value); }
 
  private:
-  std::atomic<uint64_t>& total_bytes_;
-  uint64_t byte_count_ = 0;
+  std::atomic<uint64_t>& counter_;
+  uint64_t value_ = 0;
 };
 
 /// Runs a shard's compression or decompression on a bounded number of worker threads, in order.

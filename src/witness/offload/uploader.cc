@@ -106,7 +106,7 @@ void Uploader::encode_log(Upload& upload) {
       [this, &upload](std::vector<Bytes> object) {
         uint64_t object_bytes = 0;
         for (const Bytes& part : object) object_bytes += part.size();
-        upload.charge.set_byte_count(object_bytes);
+        upload.charge.set_value(object_bytes);
         upload.parts = std::move(object);
         send_object(upload);
         on_progress_();

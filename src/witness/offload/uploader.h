@@ -34,7 +34,7 @@ class Uploader {
         : id(std::move(object_id)), charge(total_bytes, id.end_lsn - id.begin_lsn) {}
 
     ObjectId id;
-    MemoryCharge charge;
+    CounterShare charge;
     State state = State::kReading;
     /// The log that has been read from the device, and from kSending on the encoded object.
     std::vector<Bytes> parts;
