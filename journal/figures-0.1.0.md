@@ -192,7 +192,7 @@ scripts/measure-performance.py postgres
 
 - `pg_receivewal` had more steal time than the witness, which favors the witness; runs 5 and 6 are the fairest. It also gains
   more from [reserved cores](postgresql-speed.md#separate-cores), which these runs do not use.
-- The load consists of [autocommit writes](../docs/postgresql-module.md#writes-without-a-round-trip). Other transactions also
+- The load consists of [autocommit writes](../docs/postgresql-clients.md#writes-without-a-round-trip). Other transactions also
   [confirm the term](#postgresql-reads). With a confirmation before each `INSERT`, the witness
   [missed all three goals](baseline.md#figures-before-the-forwarder-threads).
 - The serial client's p99 is higher with the default witness than with `pg_receivewal` in every run.
@@ -200,7 +200,7 @@ scripts/measure-performance.py postgres
 
 ### PostgreSQL reads
 
-What [confirming the term](../docs/postgresql-module.md#reads-on-a-primary) costs closed-loop pgbench clients of
+What [confirming the term](../docs/postgresql-clients.md#reads-on-a-primary) costs closed-loop pgbench clients of
 one PostgreSQL 15 primary. The primary and the witness share one disk and talk over loopback, so add
 your network's round trip per confirmation. Runs of 1 s alternate.
 
@@ -218,7 +218,7 @@ scripts/measure-performance.py postgres-reads
 | | 16 | 12,960 / 12,350 / 12,620 | 13,234 / 12,154 / 12,031 | 0.0 |
 
 A confirmation adds about 0.1 ms to a serial client's read. An
-[autocommit write](../docs/postgresql-module.md#writes-without-a-round-trip) needs none.
+[autocommit write](../docs/postgresql-clients.md#writes-without-a-round-trip) needs none.
 
 ## Failover
 
@@ -396,7 +396,7 @@ replica's includes it. Rates are in MB/s.
 | Round trip | TCP buffer limits | Replica | `iperf3`, 1 connection | `iperf3`, 8 connections | Highest steal time (%) |
 |---|---|---|---|---|---|
 | 30 ms | The kernel's | 89 / 90 / 69 | 100 / 103 / 70 | 232 / 282 / 196 | 2.2 / 1.4 / 25.4 |
-| 30 ms | [The package's](../docs/deployment.md#install) | 163 / 164 / 135 | 210 / 176 / 144 | 262 / 266 / 246 | 1.6 / 1.3 / 14.4 |
+| 30 ms | [The package's](../docs/installation.md#build-the-package) | 163 / 164 / 135 | 210 / 176 / 144 | 262 / 266 / 246 | 1.6 / 1.3 / 14.4 |
 | 100 ms | The kernel's | 27 / 27 / 29 | 31 / 31 / 31 | 217 / 224 / 234 | 0.4 / 1.8 / 0.4 |
 | 100 ms | The package's | 119 / 122 / 159 | 144 / 128 / 170 | 210 / 216 / 228 | 3.2 / 1.1 / 1.8 |
 

@@ -41,7 +41,7 @@ The other mistakes vary these, or undo one step of the deployment guides.
 |---|---|---|---|
 | All connections of a standby are in use | Disabling | 0.1.0 failed over in 1.6 s | Repairable |
 | A standby admits only the present log host; or rejects every controller | Harmless; disabling | The lab's proxy hides the source address between zones. So the first rejected every host, and was wrongly reported as a defect, and the second rejected one controller | It rejects the hosts of its own zone: harmless. One controller: repairable |
-| Five of six log hosts are stopped; four have no free descriptor | Harmless | Declared before a new term needed [half of the hosts' votes](../docs/guarantees.md#rollback-of-etcd). 0.1.0 failed over, and 0.2.0 waits and says why | Disabling; repairable. The loss of one zone's hosts was added as harmless |
+| Five of six log hosts are stopped; four have no free descriptor | Harmless | Declared before a new term needed [half of the hosts' votes](../docs/etcd-recovery.md#how-a-rollback-is-detected). 0.1.0 failed over, and 0.2.0 waits and says why | Disabling; repairable. The loss of one zone's hosts was added as harmless |
 | A replica's descriptor limit is its lowest free descriptor | Disabling | The process reused those that it closed, so the limit often had no effect | The limit is 3. Only for `walkv`, since PostgreSQL ends with a PANIC |
 
 ## Runs

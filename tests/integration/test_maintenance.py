@@ -1,4 +1,4 @@
-"""The procedures of docs/maintenance.md."""
+"""The procedures of docs/operations.md, docs/upgrades.md and docs/postgresql-passwords.md."""
 
 import json
 import os

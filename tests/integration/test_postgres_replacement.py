@@ -1,4 +1,4 @@
-"""A recovered base backup replaces its stream, as docs/maintenance.md describes."""
+"""A recovered base backup replaces its stream, as docs/backups.md describes."""
 
 import shutil
 import signal

@@ -14,7 +14,7 @@ POSITION_QUERY = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slo
 
 
 def copy_slot(lab, primary, standby):
-    """The steps of docs/postgresql-module.md, which every version can follow."""
+    """The steps of docs/postgresql-logical.md, which every version can follow."""
     lab.stop_nodes(standby)
     for path in ("pg_replslot/consumer", "pg_logical/snapshots"):
         source, target = (lab.get_data_directory(name) / path for name in (primary, standby))

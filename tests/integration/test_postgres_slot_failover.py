@@ -1,4 +1,4 @@
-"""A logical slot follows a failover, as docs/postgresql-module.md describes."""
+"""A logical slot follows a failover, as docs/postgresql-logical.md describes."""
 
 import signal
 import subprocess

@@ -1,4 +1,4 @@
-"""The upgrade procedure of docs/deployment.md, under load."""
+"""The upgrade procedure of docs/upgrades.md, under load."""
 
 from lab import wait_until
 

@@ -1,4 +1,4 @@
-"""Upgrades a cluster of the previous release under load, as docs/deployment.md describes.
+"""Upgrades a cluster of the previous release under load, as docs/upgrades.md describes.
 
 That release's lab starts every process, so this version also gets that release's flags.
 scripts/build-previous-release.sh builds it.

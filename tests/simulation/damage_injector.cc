@@ -156,7 +156,7 @@ void DamageInjector::copy_registry() {
   registry_images_.push_back(world_.get_registry_server().copy_image());
 }
 
-/// Excludes the two cases of docs/guarantees.md: a term that no log host has stored needs a manual
+/// Excludes two cases of docs/etcd-recovery.md: a term that no log host has stored needs a manual
 /// repair, and a mark that only half of the votes have stored can be missed by the other half,
 /// unless the restore changes the store's ID.
 std::optional<RollbackVotes> DamageInjector::find_rollback_votes(const RegistryServer::Image& image,
