@@ -31,12 +31,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--wal", required=True, help="from scripts/generate-pgbench-wal.sh")
     add("--rate", default="400000", help="commits per second (default: %(default)s)")
     add("--stream-skew", default="0.5", help="Zipf exponent (default: %(default)s)")
-    add("--capacity", default="6GiB", help="of the journal (default: %(default)s)")
-    add("--before", type=int, default=10, metavar="SECONDS", help="load before the outage")
-    add("--outage", type=int, default=110, metavar="SECONDS", help="0 gives a control run")
-    add("--after", type=int, default=110, metavar="SECONDS", help="load after the outage")
+    add("--capacity", default="4GiB", help="of the journal (default: %(default)s)")
+    add("--before", type=int, default=4, metavar="SECONDS", help="load before the outage")
+    add("--outage", type=int, default=72, metavar="SECONDS", help="0 gives a control run")
+    add("--after", type=int, default=68, metavar="SECONDS", help="load after the outage")
     add("--store-down-at", type=int, metavar="SECONDS", help="after the first upload")
-    add("--store-down-for", type=int, default=4, metavar="SECONDS")
+    add("--store-down-for", type=float, default=1.5, metavar="SECONDS")
     return parser.parse_args()
 
 

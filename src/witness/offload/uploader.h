@@ -61,7 +61,8 @@ class Uploader {
   /// The highest end of an upload that has started.
   Lsn started_lsn_;
   std::optional<Error> last_error_;
-  ExponentialDelay retry_delay_{std::chrono::milliseconds(100), std::chrono::seconds(2)};
+  /// Short, because the device fills meanwhile. Each delay repeats only one upload.
+  ExponentialDelay retry_delay_{std::chrono::milliseconds(100), std::chrono::milliseconds(500)};
   TimePoint retry_time_;
 };
 
