@@ -123,6 +123,18 @@ TEST_F(OffloadTest, LastReplicaThrottlesNothingAndIsProtectedOnlyWithTheStore) {
   wait_until([&] { return writer_->commit_lsn == stream_.get_end_lsn(); });
 }
 
+TEST_F(OffloadTest, ReportsAHungStoreWithinTenSeconds) {
+  publish_offload_record(stream_, host_);
+  commit_steadily(kMiB);
+  wait_for_uploads(host_);
+  server_.options.latency = {60s, 60s};
+  world_.run_for(9s);
+  const StreamStatus status = get_status(stream_, host_);
+  EXPECT_THAT(status.unprotected_reason, HasSubstr("offloaded log"));
+  EXPECT_LT(status.effective_cap_bytes, 2 * kCapacityBytes);
+  EXPECT_THAT(get_host_status(host_).object_store_error, HasSubstr("has not answered for 5s"));
+}
+
 TEST_F(OffloadTest, RepairsMissingAndDamagedObjectsFromTheDatabase) {
   offload_backlog(kMiB);
   server_.objects.erase(get_key(3));

@@ -18,6 +18,7 @@ class StoreMonitor {
 
  private:
   void start_probe();
+  void record_failure(const Error& error);
   void finish_probe(const Result<uint64_t>& store_id);
 
   EventLoop& loop_;
@@ -26,6 +27,7 @@ class StoreMonitor {
   bool may_create_marker_ = false;
   std::string error_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> timeout_timer_;
   Lifetime lifetime_;
 };
 

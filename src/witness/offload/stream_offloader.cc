@@ -85,7 +85,9 @@ bool StreamOffloader::is_lagging(const StreamLimits& limits, uint64_t divisor) c
 }
 
 bool StreamOffloader::is_working() const {
-  if (!context_.is_mirror()) return may_upload_ && !uploader_.get_last_error();
+  if (!context_.is_mirror())
+    return may_upload_ && !uploader_.get_last_error() &&
+           !context_.shard.offload.host.is_store_failing;
   return offloaded_.find_record() && offloaded_.check_readable();
 }
 

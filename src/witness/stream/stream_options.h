@@ -45,7 +45,7 @@ struct StreamOptions {
   uint64_t upload_budget_bytes = kGiB;
   uint64_t download_budget_bytes = 3 * kGiB / 2;
   /// How often the store's marker is read, and a stream's objects are listed to find leaked ones.
-  Duration store_probe_interval = std::chrono::seconds(10);
+  Duration store_probe_interval = std::chrono::seconds(3);
   Duration object_sweep_interval = std::chrono::hours(1);
 };
 
