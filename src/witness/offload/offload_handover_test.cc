@@ -117,6 +117,26 @@ TEST_F(OffloadHandoverTest, MirrorReleasesByTheOwnersRunsAndTakesOver) {
   expect_whole_log(stream_, *open_reader(stream_, "west"));
 }
 
+TEST_F(OffloadHandoverTest, KeepsTheLogOfTermsBeyondTheRunLimitOnTheDevice) {
+  publish_offload_record(stream_, host_);
+  for (size_t index = 0; index < OffloadState::kMaxRunCount + 2; ++index) {
+    commit_steadily(1);
+    world_.run_for(1s);
+    const Term term{stream_.configuration.term.value + 1};
+    const SealResponse seal = get_value(call(host_, Seal{stream_.configuration, term}));
+    start_term(stream_, host_, make_synchronize(stream_, term, seal.flush_lsn, seal.slots));
+    publish_stream(stream_);
+    writer_ = open_writer(stream_);
+  }
+  world_.run_for(1s);
+  const uint64_t put_count = server_.put_count;
+  world_.run_for(10s);
+  EXPECT_EQ(server_.put_count, put_count);
+  EXPECT_THAT(get_status(stream_, host_).offload_error, testing::HasSubstr("limit of 64 runs"));
+  release_database_log();
+  expect_whole_log(stream_, *open_reader(stream_, "west"));
+}
+
 TEST_F(OffloadHandoverTest, DeletesOnlyBelowTheFloorOfTheRegistry) {
   offload_backlog(kMiB);
   const size_t object_count = count_objects();

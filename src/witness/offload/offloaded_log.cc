@@ -78,13 +78,13 @@ bool OffloadedLog::is_recorded_owner(std::string_view witness_name) const {
          stream_record_->active.witness.name == witness_name;
 }
 
-bool OffloadedLog::add_runs(const OffloadState& state, Lsn end_lsn) {
-  if (state.runs.empty() || state.store_id != context_.host.store_id || !check_store()) return true;
+void OffloadedLog::add_runs(const OffloadState& state, Lsn end_lsn) {
+  if (state.runs.empty() || state.store_id != context_.host.store_id || !check_store()) return;
   OffloadedRuns runs = merge_runs(
       {}, clip_runs(state.runs, metadata_.configuration.history, grid_bytes_), grid_bytes_);
   truncate_runs(runs, end_lsn, grid_bytes_);
   drop_runs_below(runs, lost_end_lsn_, grid_bytes_);
-  return store_runs(runs);
+  store_runs(runs);
 }
 
 void OffloadedLog::adopt_record(Lsn end_lsn) {
@@ -94,18 +94,21 @@ void OffloadedLog::adopt_record(Lsn end_lsn) {
   add_runs(record->offload, end_lsn);
 }
 
-bool OffloadedLog::add_uploaded_object(const ObjectId& id) {
-  return store_runs({{id.term, id.begin_lsn, id.end_lsn, id.end_lsn}});
+bool OffloadedLog::has_room_for(const ObjectId& id) const {
+  return merge_runs(state_.runs, {make_run_of(id)}, grid_bytes_).size() <=
+         OffloadState::kMaxRunCount;
 }
 
-bool OffloadedLog::store_runs(const OffloadedRuns& added) {
+void OffloadedLog::add_uploaded_object(const ObjectId& id) {
+  store_runs({make_run_of(id)});
+}
+
+void OffloadedLog::store_runs(const OffloadedRuns& added) {
   OffloadedRuns runs = merge_runs(state_.runs, added, grid_bytes_);
   drop_runs_below(runs, get_floor_lsn(), grid_bytes_);
-  if (runs.size() > OffloadState::kMaxRunCount) return false;
-  if (runs == state_.runs) return true;
+  if (runs.size() > OffloadState::kMaxRunCount || runs == state_.runs) return;
   state_ = {context_.host.store_id, std::move(runs)};
   store_.save();
-  return true;
 }
 
 void OffloadedLog::raise_floor(Lsn floor_lsn) {

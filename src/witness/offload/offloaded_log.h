@@ -38,12 +38,13 @@ class OffloadedLog {
   bool is_recorded_owner(std::string_view witness_name) const;
 
   /// Adds the runs of `state` that are in this host's store and the stream's history, up to
-  /// `end_lsn`. Returns false if that would exceed OffloadState::kMaxRunCount.
-  bool add_runs(const OffloadState& state, Lsn end_lsn = kMaxLsn);
+  /// `end_lsn`. Does nothing if that would exceed OffloadState::kMaxRunCount.
+  void add_runs(const OffloadState& state, Lsn end_lsn = kMaxLsn);
   /// Takes over the floor and the runs of the registry's record.
   void adopt_record(Lsn end_lsn = kMaxLsn);
-  /// Adds an object that this witness has stored. Returns false as add_runs does.
-  bool add_uploaded_object(const ObjectId& id);
+  bool has_room_for(const ObjectId& id) const;
+  /// Adds an object that this witness has stored, if there is room for it.
+  void add_uploaded_object(const ObjectId& id);
   void raise_floor(Lsn floor_lsn);
   void truncate(Lsn end_lsn);
   void clear() { truncate(Lsn{}); }
@@ -53,7 +54,7 @@ class OffloadedLog {
   void handle_tick(TimePoint now) { reader_.handle_tick(now); }
 
  private:
-  bool store_runs(const OffloadedRuns& added);
+  void store_runs(const OffloadedRuns& added);
   ObjectId locate_object(const OffloadedRun& run, Lsn lsn) const;
   void drop_lost_object(const ObjectId& id, const Error& error);
 

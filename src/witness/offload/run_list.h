@@ -12,6 +12,10 @@ namespace walwitness {
 
 using OffloadedRuns = std::vector<OffloadedRun>;
 
+inline OffloadedRun make_run_of(const ObjectId& id) {
+  return {id.term, id.begin_lsn, id.end_lsn, id.end_lsn};
+}
+
 /// Returns the run that contains `lsn`, or nullptr.
 const OffloadedRun* find_offloaded_run(const OffloadedRuns& runs, Lsn lsn);
 /// Returns the first begin_lsn above `lsn`, or kMaxLsn.

@@ -130,7 +130,7 @@ void StreamOffloader::finish_search(const Result<std::vector<ObjectId>>& objects
   for (const ObjectId& id : *objects) {
     if (id.system_id == context_.metadata.configuration.system_id && id.end_lsn > needed_lsn &&
         id.begin_lsn.value / grid_bytes == (id.end_lsn.value - 1) / grid_bytes) {
-      found.runs.push_back({id.term, id.begin_lsn, id.end_lsn, id.end_lsn});
+      found.runs.push_back(make_run_of(id));
     }
   }
   const uint64_t known_bytes = count_offloaded_bytes(offloaded_.get_runs());

@@ -36,6 +36,11 @@ void Uploader::start_uploads() {
   while (has_capacity()) {
     std::optional<ObjectId> id = find_next_object(lsn);
     if (!id) return;
+    if (!offloaded_.has_room_for(*id)) {
+      return record_failure({ErrorCode::kLimitExceeded,
+                             fmt::format("the offloaded log has reached the limit of {} runs",
+                                         OffloadState::kMaxRunCount)});
+    }
     lsn = id->end_lsn;
     // Reads share a paced rate, and only the oldest object lets the device free log.
     if (id->begin_lsn < tail_lsn &&
@@ -122,11 +127,7 @@ void Uploader::send_object(Upload& upload) {
     }
     const ObjectId id = upload.id;
     remove_upload(upload);
-    if (!offloaded_.add_uploaded_object(id)) {
-      return record_failure({ErrorCode::kLimitExceeded,
-                             fmt::format("the offloaded log has reached the limit of {} runs",
-                                         OffloadState::kMaxRunCount)});
-    }
+    offloaded_.add_uploaded_object(id);
     if (last_error_) log_info("stream {}: offloading has resumed", id.stream);
     last_error_.reset();
     retry_delay_.reset();
@@ -152,7 +153,8 @@ void Uploader::review_uploads() {
   uploads_.remove_if(
       [this](const Upload& upload) { return upload.id.end_lsn <= offloaded_.get_floor_lsn(); });
   if (context_.shard.loop.get_time() < retry_time_) return;
-  if (uploads_.empty()) last_error_.reset();
+  if (uploads_.empty() && offloaded_.get_runs().size() < OffloadState::kMaxRunCount)
+    last_error_.reset();
   for (Upload& upload : uploads_) {
     if (upload.state != Upload::State::kFailed) continue;
     send_object(upload);
