@@ -195,7 +195,8 @@ void add_serve_command(CLI::App& program) {
   add_size_option(command, "--window-budget", witness.stream.window_budget_bytes,
                   "Memory for the windows of all streams");
   add_duration_option(command, "--forward-interval", witness.stream.forward_interval,
-                      "Longest time for which committed log is gathered for one send to a replica");
+                      "Time for which committed log is gathered for one send to a replica; up to 4 "
+                      "times as long on a thread with over 10 active streams");
   add_size_option(command, "--forward-size", witness.stream.forward_bytes,
                   "Gathered log that is sent before --forward-interval ends");
   add_duration_option(command, "--backfill-timeout", witness.stream.backfill_timeout,

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace walwitness {
+namespace {
+
+/// Each send to a replica costs the shard about as much as a commit, and so does its reply. So a
+/// shard forwards for at most this many streams per forward_interval, and with more active streams
+/// each waits longer, up to kMaxIntervalFactor intervals. See journal/forwarding.md.
+constexpr int kMaxStreamCountPerInterval = 10;
+constexpr int kMaxIntervalFactor = 4;
+
+}  // namespace
 
 LogForwarder::LogForwarder(StreamContext context, Handlers handlers)
     : context_(context),
@@ -67,9 +76,20 @@ void LogForwarder::notify_readers(const StreamLimits& limits) {
   if (forward_timer_->is_started() && commit_lsn < forwarded_lsn_ + max_delayed_bytes) return;
   if (std::exchange(forwarded_lsn_, commit_lsn) != commit_lsn && !readers_.empty() &&
       options.forward_interval > Duration::zero()) {
-    forward_timer_->start(options.forward_interval);
+    // A stream that has reached max_delayed_bytes is paced by its size, and needs no deadline.
+    forward_timer_->start(forward_timer_->is_started() ? options.forward_interval
+                                                       : reserve_interval());
   }
   for (auto reader = readers_.begin(); reader != readers_.end();) (*reader++)->notify_if_readable();
+}
+
+Duration LogForwarder::reserve_interval() {
+  const Duration interval = context_.shard.options.forward_interval;
+  const TimePoint now = context_.shard.loop.get_time();
+  TimePoint& deadline = context_.shard.last_forward_deadline;
+  deadline = std::clamp(deadline + interval / kMaxStreamCountPerInterval, now + interval,
+                        now + kMaxIntervalFactor * interval);
+  return deadline - now;
 }
 
 void LogForwarder::trim_tail(const StreamLimits& limits, Lsn hold_lsn) {

@@ -43,6 +43,8 @@ class LogForwarder {
 
  private:
   void notify_readers(const StreamLimits& limits);
+  /// Returns the time until the next forwarding, which follows those of the shard's other streams.
+  Duration reserve_interval();
   void trim_tail(const StreamLimits& limits, Lsn hold_lsn);
 
   StreamContext context_;
@@ -53,7 +55,7 @@ class LogForwarder {
   std::map<std::string, uint64_t> sent_bytes_;
   /// commit_lsn when the readers were last notified.
   Lsn forwarded_lsn_;
-  /// Runs for forward_interval after that.
+  /// Runs for at least forward_interval after that.
   std::unique_ptr<Timer> forward_timer_;
 };
 

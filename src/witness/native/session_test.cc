@@ -57,6 +57,36 @@ TEST_F(SessionTest, DelaysForwardingOnlyUntilIntervalOrSizeIsReached) {
   EXPECT_EQ(reader->get_end_lsn(), stream_.get_end_lsn());
 }
 
+TEST_F(SessionTest, ShardWithManyActiveStreamsSpreadsItsForwardingOverFourIntervals) {
+  host_.options.stream.forward_interval = 10s;
+  restart_host(host_);
+  // Each of the two shards gets 40 streams.
+  std::vector<TestStream*> streams = {&stream_};
+  while (streams.size() < 80) {
+    streams.push_back(&add_stream(fmt::format("stream-{}", streams.size()), {"east"}));
+    create_stream(*streams.back(), host_);
+  }
+  std::vector<decltype(open_writer(stream_))> writers;
+  std::vector<decltype(open_reader(stream_, "east"))> readers;
+  for (TestStream* stream : streams) {
+    writers.push_back(open_writer(*stream));
+    readers.push_back(open_reader(*stream, "east"));
+  }
+  for (int round = 0; round < 2; ++round) {
+    for (size_t index = 0; index < streams.size(); ++index) {
+      commit_records(*streams[index], *writers[index], 1000);
+    }
+  }
+  const auto count_current_readers = [&](Duration delay) {
+    world_.run_for(delay);
+    return std::ranges::count_if(
+        readers, [](const auto& reader) { return reader->get_end_lsn() == Lsn{2000}; });
+  };
+  EXPECT_EQ(count_current_readers(9s), 0);
+  EXPECT_EQ(count_current_readers(10500ms), 20);
+  EXPECT_EQ(count_current_readers(21s), 80);
+}
+
 TEST_F(SessionTest, RefusesEachInvalidWriterWithItsOwnError) {
   move_stream(stream_, host_, host_);
   const auto open_with = [&](const std::function<void(OpenWriter&)>& change) {

@@ -20,6 +20,8 @@ struct ShardContext {
   const AdapterMap& adapters;
   OffloadContext offload;
   Histogram acknowledge_latency_ns;
+  /// The latest end of a stream's forwarding interval; see LogForwarder.
+  TimePoint last_forward_deadline;
 };
 
 /// What the parts of one stream share. Everything it refers to outlives those parts.
