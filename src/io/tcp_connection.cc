@@ -11,7 +11,7 @@ namespace walwitness {
 namespace {
 
 /// Per loop iteration, which bounds how long a busy connection delays the others.
-constexpr size_t kMaxReceiveBytes = 256 * kKiB;
+constexpr size_t kMaxReceiveBytes = 64 * kKiB;
 constexpr size_t kMaxSendBytes = 512 * kKiB;
 
 int take_socket_error(int socket) {

@@ -6,8 +6,10 @@ namespace walwitness {
 namespace {
 
 /// A shard with more streams spreads their ticks over kKeepaliveInterval, so that no commit waits
-/// for all of them.
-constexpr size_t kMaxStreamsPerTick = 16;
+/// for all of them. A PostgreSQL stream's tick sends a query to each standby.
+constexpr size_t kMinStreamsPerTick = 4;
+/// Per kKeepaliveInterval, which bounds the wake-ups of a shard with many idle streams.
+constexpr size_t kMaxTickCount = 10;
 
 }  // namespace
 
@@ -96,11 +98,13 @@ void Shard::discard_orphans(const std::string& stream) {
 }
 
 void Shard::handle_tick() {
-  const size_t tick_count = (std::max<size_t>(streams_.size(), 1) - 1) / kMaxStreamsPerTick + 1;
+  const size_t last_index = std::max<size_t>(streams_.size(), 1) - 1;
+  const size_t streams_per_tick = std::max(kMinStreamsPerTick, last_index / kMaxTickCount + 1);
+  const size_t tick_count = last_index / streams_per_tick + 1;
   tick_timer_->start(kKeepaliveInterval / tick_count);
   const TimePoint now = context_.loop.get_time();
   auto entry = streams_.lower_bound(next_tick_key_);
-  for (size_t count = 0; count < kMaxStreamsPerTick && entry != streams_.end(); ++count, ++entry) {
+  for (size_t count = 0; count < streams_per_tick && entry != streams_.end(); ++count, ++entry) {
     if (entry->second.is_started) entry->second.stream->handle_tick(now);
   }
   next_tick_key_ = entry == streams_.end() ? StreamKey{} : entry->first;
