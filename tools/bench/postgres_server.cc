@@ -99,7 +99,7 @@ Status PostgresServer::handle_message(Session& session, const postgres::ClientMe
 
 void PostgresServer::run_query(Session& session, std::string_view text) {
   using Kind = postgres::ReplicationCommand::Kind;
-  // SQL does not parse. Only the query for the incarnation needs a row.
+  // SQL does not parse. Only two queries need a row.
   const postgres::ReplicationCommand command =
       postgres::parse_replication_command(text).value_or(postgres::ReplicationCommand{});
   if (command.kind == Kind::kStartReplication)
@@ -114,6 +114,9 @@ void PostgresServer::run_query(Session& session, std::string_view text) {
                                 {"dbname", std::nullopt}});
   } else if (text.ends_with(postgres::kIncarnationExpression)) {
     row = postgres::encode_row({{"incarnation", std::to_string(kIncarnation.value)}});
+  } else if (text.find("walwitness.postmaster_activity") != std::string_view::npos) {
+    // The module's answer for a healthy server. Without it, the log host logs in every 2 s.
+    row = postgres::encode_row({{"current_setting", "0 idle"}});
   }
   session.connection->send_copy(row + postgres::encode_command_complete("SELECT") +
                                 postgres::encode_ready_for_query());
