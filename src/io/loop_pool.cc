@@ -29,8 +29,6 @@ constexpr double kSaturatedLoad = 0.9;
 constexpr Duration kMergePeriod = std::chrono::milliseconds(500);
 constexpr double kMaxMergedLoad = 0.7;
 constexpr size_t kPeakPercentile = 85;
-/// A thread that has read input sleeps through further input for this long.
-constexpr Duration kMinInputInterval = std::chrono::microseconds(150);
 /// Polling lowers the latency of a light load. With more threads it only took more cores.
 constexpr size_t kMaxPollingThreadCount = 4;
 
@@ -110,11 +108,6 @@ class LoopPool::Worker final : public Waker {
     timespec timeout{};
     if (may_sleep && deadline > now && !is_polling && !has_arrivals_) {
       timeout = make_timespec(deadline - now);
-      if (const TimePoint end_time = input_time_ + kMinInputInterval; end_time > now) {
-        timeout = make_timespec(std::min(deadline, end_time) - now);
-        ::ppoll(&descriptors_.back(), 1, &timeout, nullptr);
-        timeout = {};
-      }
     } else {
       is_sleeping_ = false;
       if (is_polling && deadline > now && !has_run_loop_) std::this_thread::yield();
@@ -144,7 +137,6 @@ class LoopPool::Worker final : public Waker {
       const bool has_input = descriptors_[index].revents != 0;
       if (!has_input && entry.loop->prepare_wait(now).deadline > now) continue;
       entry.loop->run_iteration(has_input);
-      if (has_input) input_time_ = round_start;
       has_run_loop_ = true;
       const TimePoint start_time = std::exchange(now, Clock::now());
       entry.busy_duration += now - start_time;
@@ -234,7 +226,6 @@ class LoopPool::Worker final : public Waker {
   /// One per entry, and then wakeup_.
   std::vector<pollfd> descriptors_;
   bool has_run_loop_ = false;
-  TimePoint input_time_;
   TimePoint window_start_;
   double busy_seconds_ = 0;
   double squared_round_seconds_ = 0;
