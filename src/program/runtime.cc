@@ -131,7 +131,7 @@ Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   }
   if (role == LoopRole::kBackground) options.poll_duration = {};
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
-  if (role == LoopRole::kWriter) loop->post(request_short_time_slice);
+  if (role == LoopRole::kWriter) loop->post([] { request_time_slice(kWriterTimeSlice); });
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }
 
@@ -139,9 +139,9 @@ Result<EventLoop*> Runtime::add_pooled_loop(const std::string& pool_name, LoopRo
   ASSIGN_OR_RETURN(EventLoop* const loop, add_loop("", role));
   std::shared_ptr<LoopPool>& pool = pools_[pool_name];
   if (!pool) {
-    pool = std::make_shared<LoopPool>(pool_name, role == LoopRole::kBackground
-                                                     ? request_batch_scheduling
-                                                     : request_short_time_slice);
+    pool = std::make_shared<LoopPool>(
+        pool_name, role == LoopRole::kBackground ? request_batch_scheduling
+                                                 : [] { request_time_slice(kLaneTimeSlice); });
   }
   RETURN_IF_ERROR(pool->add_loop(*loops_.back().loop));
   return loop;

@@ -9,8 +9,6 @@
 namespace walwitness {
 namespace {
 
-/// The shortest that the kernel accepts.
-constexpr uint64_t kShortSliceNanoseconds = 100'000;
 /// SCHED_FLAG_RESET_ON_FORK: the workers that the thread starts get the default slice.
 constexpr uint64_t kResetOnForkFlag = 1;
 
@@ -40,8 +38,8 @@ void set_scheduling(uint32_t policy, uint64_t slice_ns) {
 
 }  // namespace
 
-void request_short_time_slice() {
-  set_scheduling(SCHED_OTHER, kShortSliceNanoseconds);
+void request_time_slice(std::chrono::nanoseconds slice) {
+  set_scheduling(SCHED_OTHER, slice.count());
 }
 
 void request_batch_scheduling() {

@@ -173,13 +173,17 @@ Status load_postgres_options(WitnessOptions& options) {
   return {};
 }
 
-/// Real standbys and logins take no core from a primary, so their threads must preempt none. The
-/// names tell the threads apart in the table of --phases and in a profile.
+/// Real standbys and logins take no core from a primary, and a primary none from the log host, so
+/// they preempt only in the other direction. The names tell the threads apart in the table of
+/// --phases and in a profile.
 void prepare_threads(const Harness& harness, size_t primary_count, size_t replica_count) {
   for (size_t index = 0; index < harness.worker_loops.size(); ++index) {
     EventLoop& loop = *harness.worker_loops[index];
-    loop.post(index < primary_count ? request_short_time_slice : request_batch_scheduling);
-    if (index < primary_count) continue;
+    if (index < primary_count) {
+      loop.post([] { request_time_slice(2 * kLaneTimeSlice); });
+      continue;
+    }
+    loop.post(request_batch_scheduling);
     const char* name = index < primary_count + replica_count ? "replica" : "login";
     loop.post([name] { pthread_setname_np(pthread_self(), name); });
   }
