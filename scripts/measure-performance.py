@@ -64,7 +64,7 @@ CASES = {
     "host-skew": f"{HOST} --rate 800000 --stream-skew 1.0",
     # Each stream needs room for a WAL segment, so this case has the default capacity.
     "host-streams": f"{GENERATE_WAL} && {WITNESS} --duration 20s --postgres-wal $WAL --tls"
-    " --rate 400000 --streams 400",
+    " --rate 400000 --streams 400 --threads 12",
     "host-control": f"{HOST} --rate 400000 {QUIET_STREAMS}",
     "host-bulk": f"{HOST} --rate 400000 {QUIET_STREAMS} --bulk-streams 2",
     "host-bursts": f"{HOST} --rate 800000 {QUIET_STREAMS} --arrival bursty",
