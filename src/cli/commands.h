@@ -11,6 +11,7 @@ void add_stream_commands(CLI::App& program);
 void add_replica_commands(CLI::App& program);
 void add_postgres_commands(CLI::App& program);
 void add_agent_command(CLI::App& group);
+void add_rejoin_commands(CLI::App& group);
 void add_status_command(CLI::App& program);
 void add_history_command(CLI::App& program);
 void add_reconfiguration_commands(CLI::App& program);

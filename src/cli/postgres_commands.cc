@@ -1,6 +1,5 @@
 #include "base/check.h"
 #include "cli/commands.h"
-#include "cli/node_options.h"
 #include "cli/operator_runner.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands/commands.h"
@@ -126,29 +125,6 @@ void add_standby_command(CLI::App& group) {
   });
 }
 
-void add_rejoin_command(CLI::App& group) {
-  CLI::App& command = *group.add_subcommand(
-      "rejoin", "Turn a former primary or a broken standby on this machine into a standby");
-  auto request = std::make_shared<postgres::RejoinRequest>();
-  command.add_option("STREAM", request->stream, "Name of the stream")->required();
-  command.add_option("NODE", request->node, "Name of the node")->required();
-  add_node_options(command, *request);
-  command.add_flag("--base-backup", request->needs_base_backup,
-                   "Replace the data even if it could be reused");
-  command.add_flag("--discard-lost-commits", request->may_discard_commits,
-                   "Proceed although the node may hold commits that --allow-data-loss dropped");
-  command.add_flag("!--no-start", request->should_start, "Leave the start to a service manager");
-  set_blocking_action(command, [request](ClusterClient& client) -> Status {
-    RETURN_IF_ERROR(postgres::rejoin_node(client, *request));
-    if (const auto record = client.read_stream(request->stream); record && request->should_start) {
-      std::ignore = client.wait_for_readiness(record->active);
-    }
-    fmt::print("{} is a standby of stream {}{}\n", request->node, request->stream,
-               request->should_start ? "" : "; start its server");
-    return {};
-  });
-}
-
 void add_pre_promote_command(CLI::App& group) {
   CLI::App& command = *group.add_subcommand(
       "pre-promote", "Patroni's hook: wait until a controller has made this node the primary");
@@ -186,7 +162,7 @@ void add_postgres_commands(CLI::App& program) {
   group.require_subcommand(1);
   add_attach_command(group);
   add_standby_command(group);
-  add_rejoin_command(group);
+  add_rejoin_commands(group);
   add_agent_command(group);
   add_pre_promote_command(group);
   add_reset_archive_command(group);

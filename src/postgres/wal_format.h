@@ -13,6 +13,9 @@ inline constexpr uint16_t kOverwriteFlag = 8;
 
 inline constexpr uint64_t kRecordAlignment = 8;
 
+inline constexpr uint8_t kTransactionResourceManager = 1;
+inline constexpr uint8_t kMessageResourceManager = 21;
+
 struct PageHeader {
   uint16_t magic;
   uint16_t flags;

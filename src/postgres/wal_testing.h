@@ -23,7 +23,9 @@ class WalBuilder {
   }
 
   /// `record_bytes` includes the header of 24 bytes.
-  Lsn add_record(size_t record_bytes) { return add_padded_record(record_bytes, 0, 8); }
+  Lsn add_record(size_t record_bytes, uint8_t resource_manager = 0) {
+    return add_padded_record(record_bytes, resource_manager << 8, 8);
+  }
   Lsn add_switch() { return add_padded_record(24, 0x40, kTestLayout.segment_bytes); }
 
   /// Adds records until the log ends at `end_lsn`, which is far from both the end and a page start.
@@ -45,7 +47,8 @@ class WalBuilder {
   }
 
  private:
-  Lsn add_padded_record(size_t record_bytes, uint8_t info, uint64_t alignment) {
+  /// The second byte of `info` is the resource manager.
+  Lsn add_padded_record(size_t record_bytes, uint16_t info, uint64_t alignment) {
     if (log_.size() % kTestLayout.page_bytes == 0) add_page_header(0, 0);
     const std::string body(record_bytes - 24, static_cast<char>('a' + record_ends_.size() % 26));
     std::string record;

@@ -146,13 +146,15 @@ def test_only_copy_of_dropped_commits_is_kept(start_postgres):
     lab, workload = start_postgres("--agents", "--no-auto-failover")
     workload.stop_threads()
     for name in (EAST_NODE, WEST_NODE):
-        lab.run_lab("partition", name)
+        lab.run_lab("partition", name, "home")
     lab.commit_on_primary("CREATE TABLE only_copy ()")
     (table_path,) = lab.query(HOME_NODE, "SELECT pg_relation_filepath('only_copy')")
     lab.run_lab("pause", HOME_NODE)
     lab.kill_nodes(lab.get_stream()["log_host"], wipe=True)
-    lab.run_lab("heal")
     lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    # Any earlier, the proxy would deliver the WAL that it holds, and no commit would be dropped.
+    lab.run_lab("heal")
+    assert lab.query(EAST_NODE, "SELECT to_regclass('only_copy')") == [None]
     lab.kill_nodes(HOME_NODE)
     wait_for_progress(lab, HOME_NODE, "may hold the only copy")
     assert (lab.get_data_directory(HOME_NODE) / table_path).exists()

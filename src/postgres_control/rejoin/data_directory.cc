@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 #include <unistd.h>
+#include <charconv>
 
 #include <algorithm>
 #include <functional>
@@ -157,6 +158,8 @@ Result<ControlData> DataDirectory::read_control_data() const {
                    parse_lsn(find_field(output, "Minimum recovery ending location")));
   ASSIGN_OR_RETURN(data.checkpoint_lsn,
                    parse_lsn(find_field(output, "Latest checkpoint location")));
+  ASSIGN_OR_RETURN(const std::string version, read_file(path_ / "PG_VERSION"));
+  std::from_chars(version.data(), version.data() + version.size(), data.major_version);
   metadata.timeline = std::max(checkpoint_id, recovery_id);
   if (metadata.timeline > 1) {
     ASSIGN_OR_RETURN(metadata.history_files[metadata.timeline],

@@ -19,6 +19,7 @@ struct ControlData {
   Lsn min_recovery_lsn;
   /// The start of the latest checkpoint record.
   Lsn checkpoint_lsn;
+  int major_version = 0;
 };
 
 /// Runs PostgreSQL's programs on a data directory of this machine. Every method blocks.

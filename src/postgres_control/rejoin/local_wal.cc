@@ -1,6 +1,5 @@
 #include "postgres_control/rejoin/local_wal.h"
 
-#include <charconv>
 #include <set>
 
 #include "base/check.h"
@@ -8,37 +7,17 @@
 #include "io/base64.h"
 #include "io/local_files.h"
 #include "postgres/wal_format.h"
-#include "postgres/wal_scanner.h"
 #include "postgres_control/node/statements.h"
+#include "postgres_control/rejoin/wal_reader.h"
 
 namespace walwitness::postgres {
 namespace {
 
 namespace filesystem = std::filesystem;
 
-constexpr size_t kSegmentNameBytes = 24;
-/// Covers the name of a restore point, and the start of a logical message's prefix.
-constexpr size_t kRecordPrefixBytes = 80;
 constexpr uint8_t kXlogResourceManager = 0;
-constexpr uint8_t kTransactionResourceManager = 1;
-constexpr uint8_t kMessageResourceManager = 21;
 constexpr uint8_t kRestorePointInfo = 0x70;
 constexpr uint64_t kFileChunkBytes = 16 * kMiB;
-
-std::set<TimelineId> list_segment_timelines(const filesystem::path& wal_directory) {
-  std::set<TimelineId> timelines;
-  for (const auto& entry : filesystem::directory_iterator(wal_directory)) {
-    const std::string name = entry.path().filename();
-    if (name.size() != kSegmentNameBytes ||
-        name.find_first_not_of("0123456789ABCDEF") != name.npos) {
-      continue;
-    }
-    TimelineId timeline = 0;
-    std::from_chars(name.data(), name.data() + 8, timeline, 16);
-    timelines.insert(timeline);
-  }
-  return timelines;
-}
 
 bool is_commit_record(const WalRecordHeader& header) {
   constexpr uint8_t kOperationMask = 0x70;
@@ -48,39 +27,15 @@ bool is_commit_record(const WalRecordHeader& header) {
          (operation == kCommit || operation == kPrepare || operation == kCommitPrepared);
 }
 
-/// Receives up to kRecordPrefixBytes of a record, without page headers.
-using RecordPredicate = std::function<bool(std::string_view prefix)>;
-
-/// Returns true if a record that ends above `lsn` satisfies `predicate`. The scan starts at a
-/// segment boundary, because only the link to its predecessor tells a record from one that a
-/// recycled file has kept.
+/// Returns true if the first kRecordPrefixBytes of a record that ends above `lsn` satisfy
+/// `predicate`.
 Result<bool> find_record(const filesystem::path& wal_directory, const ClusterMetadata& node,
-                         Lsn lsn, const RecordPredicate& predicate) {
-  const uint64_t segment_bytes = node.segment_bytes;
-  Lsn segment_lsn = get_segment_start(lsn, segment_bytes);
-  WalScanner scanner(get_layout(node), segment_lsn);
-  std::string prefix;
-  for (;; segment_lsn += segment_bytes) {
-    const filesystem::path path = wal_directory / get_replayed_file_name(node, segment_lsn);
-    if (!filesystem::exists(path)) return false;
-    ASSIGN_OR_RETURN(const std::string file, read_file(path));
-    // An error hides the records that the same call has passed.
-    for (size_t offset = 0; offset < file.size(); offset += kRecordAlignment) {
-      const std::string_view word = std::string_view(file).substr(offset, kRecordAlignment);
-      const Result<Lsn> end_lsn = scanner.scan(word);
-      if (!end_lsn) return false;
-      const bool is_page_header = offset < sizeof(PageHeader) + sizeof(SegmentHeader) ||
-                                  offset % node.page_bytes < sizeof(PageHeader);
-      if (!is_page_header && segment_lsn + (offset + word.size()) > lsn &&
-          prefix.size() < kRecordPrefixBytes) {
-        prefix += word;
-      }
-      if (*end_lsn <= lsn) continue;
-      if (predicate(prefix)) return true;
-      lsn = *end_lsn;
-      prefix.clear();
-    }
-  }
+                         Lsn lsn, const std::function<bool(std::string_view prefix)>& predicate) {
+  ASSIGN_OR_RETURN(const LocalWalEnd end,
+                   scan_local_wal(wal_directory, node, lsn, [&](const LocalWalRecord& record) {
+                     return predicate(record.bytes.substr(0, kRecordPrefixBytes));
+                   }));
+  return end.invalid_lsn == kMaxLsn;
 }
 
 }  // namespace
@@ -115,8 +70,9 @@ Result<bool> has_client_commit_after(const filesystem::path& wal_directory,
 
 Result<bool> has_diverged_wal(const filesystem::path& wal_directory, const ClusterMetadata& control,
                               const ClusterMetadata& primary) {
-  std::set<TimelineId> timelines = list_segment_timelines(wal_directory);
-  timelines.insert(control.timeline);
+  std::set<TimelineId> timelines = {control.timeline};
+  for (const SegmentFile& file : list_segment_files(wal_directory, control.segment_bytes))
+    timelines.insert(file.timeline);
   for (auto entry = timelines.find(control.timeline); entry != timelines.end(); ++entry) {
     ClusterMetadata node = control;
     node.timeline = *entry;

@@ -128,6 +128,20 @@ class Rejoin {
     return request_.should_start ? start_standby() : Status{};
   }
 
+  Result<DroppedWal> list_dropped_transactions() {
+    RETURN_IF_ERROR(directory_.check_owner());
+    RETURN_IF_ERROR(read_membership());
+    RETURN_IF_ERROR(wait_for_stream());
+    if (directory_.is_empty() || is_incomplete()) {
+      return make_error(ErrorCode::kNotFound, "{} has no complete data",
+                        directory_.get_path().string());
+    }
+    RETURN_IF_ERROR(check_identity());
+    ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
+    ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
+    return is_on_history ? DroppedWal{kMaxLsn} : read_wal_after_fork(data, SIZE_MAX);
+  }
+
  private:
   bool is_incomplete() const { return files_.is_incomplete(); }
 
@@ -194,8 +208,7 @@ class Rejoin {
     });
   }
 
-  Status check_directory() const {
-    if (directory_.is_empty()) return {};
+  Status check_identity() const {
     const std::string path = directory_.get_path();
     const auto get_term = [](const auto& slot) { return Term{decode_witness_name(slot).term}; };
     if (std::ranges::count(directory_.list_slots(), active_.term, get_term) > 0) {
@@ -210,8 +223,13 @@ class Rejoin {
                         request_.stream);
     }
     RETURN_IF_ERROR(check_config_file());
-    RETURN_IF_ERROR(check_attached_stream(directory_, active_));
-    if (request_.may_discard_commits) return {};
+    return check_attached_stream(directory_, active_);
+  }
+
+  Status check_directory() const {
+    if (directory_.is_empty()) return {};
+    RETURN_IF_ERROR(check_identity());
+    if (request_.may_discard_commits || files_.is_checked(active_.system_id)) return {};
     ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
     RETURN_IF_ERROR(check_lost_commits(data));
     RETURN_IF_ERROR(check_other_primaries(client_, active_, directory_));
@@ -240,11 +258,27 @@ class Rejoin {
         (is_later_primary && fork_lsn > loss_lsn)) {
       return {};
     }
+    // This runs again once the server has stopped.
+    ASSIGN_OR_RETURN(const DroppedWal wal, read_wal_after_fork(data, /*max_record_count=*/1));
+    if (wal.records.empty() && wal.problem.empty()) return {};
     return make_error(ErrorCode::kDataLoss,
-                      "{} may hold the only copy of commits, which 'promote "
-                      "--allow-data-loss' or '--trust-disk' can have dropped when it ended the log "
-                      "at {}; save what you need, then pass --discard-lost-commits",
-                      directory_.get_path().string(), format_lsn(loss_lsn));
+                      "{} may hold the only copy of commits, which --allow-data-loss or "
+                      "--trust-disk can have dropped when it ended the log "
+                      "at {}{}; list them with 'postgres dropped-transactions', save what you "
+                      "need, then pass --discard-lost-commits",
+                      directory_.get_path().string(), format_lsn(loss_lsn),
+                      wal.problem.empty() ? "" : " (" + wal.problem + ")");
+  }
+
+  Result<DroppedWal> read_wal_after_fork(const ControlData& data, size_t max_record_count) const {
+    ASSIGN_OR_RETURN(const Lsn start_lsn,
+                     find_dropped_wal_start(directory_, data, active_, primary_.metadata));
+    if (start_lsn == kMaxLsn || directory_.has_file("backup_label")) {
+      return DroppedWal{.start_lsn = kMaxLsn,
+                        .problem = "its files do not show where it has left the stream's history"};
+    }
+    return read_dropped_wal(directory_.get_path() / "pg_wal", data, start_lsn,
+                            {max_record_count, read_lock_file(directory_.get_path()).has_value()});
   }
 
   /// Returns false if the node left the stream's history on a timeline that lost no commit.
@@ -794,6 +828,17 @@ class Rejoin {
   bool has_moved_slot_ = false;
 };
 
+/// Converts the exceptions of std::filesystem.
+template <typename T>
+Result<T> run_step(ClusterClient& client, const RejoinRequest& request,
+                   Result<T> (Rejoin::*step)()) {
+  try {
+    return (Rejoin(client, request).*step)();
+  } catch (const filesystem::filesystem_error& error) {
+    return make_error(ErrorCode::kIoError, "{}", error.what());
+  }
+}
+
 }  // namespace
 
 DataDirectory make_data_directory(const RejoinRequest& request) {
@@ -812,11 +857,11 @@ bool is_rejoin_incomplete(const DataDirectory& directory) {
 }
 
 Status rejoin_node(ClusterClient& client, const RejoinRequest& request) {
-  try {
-    return Rejoin(client, request).run();
-  } catch (const filesystem::filesystem_error& error) {
-    return make_error(ErrorCode::kIoError, "{}", error.what());
-  }
+  return run_step(client, request, &Rejoin::run);
+}
+
+Result<DroppedWal> list_dropped_transactions(ClusterClient& client, const RejoinRequest& request) {
+  return run_step(client, request, &Rejoin::list_dropped_transactions);
 }
 
 }  // namespace walwitness::postgres

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "postgres_control/commands/cluster_client.h"
-#include "postgres_control/rejoin/data_directory.h"
+#include "postgres_control/rejoin/dropped_wal.h"
 
 namespace walwitness::postgres {
 
@@ -29,6 +29,9 @@ struct RejoinRequest {
 /// Turns a former primary, a broken standby or an empty directory on this machine into a standby.
 /// It can be interrupted at any point, also by a power loss, and run again.
 Status rejoin_node(ClusterClient& client, const RejoinRequest& request);
+
+/// Reads the WAL that rejoin_node would discard. Changes nothing.
+Result<DroppedWal> list_dropped_transactions(ClusterClient& client, const RejoinRequest& request);
 
 DataDirectory make_data_directory(const RejoinRequest& request);
 bool is_rejoin_running(const DataDirectory& directory);
