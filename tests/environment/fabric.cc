@@ -33,7 +33,7 @@ void notify_owner(const Socket& socket) {
 }  // namespace
 
 Fabric::Link& Fabric::get_link(const Machine& source, const Machine& target) {
-  return links_[{&source, &target}];
+  return links_[&source][&target];
 }
 
 void Fabric::set_latency(const Machine& left, const Machine& right, DurationRange latency) {
@@ -60,7 +60,9 @@ void Fabric::heal(const Machine& left, const Machine& right) {
 }
 
 void Fabric::heal_all() {
-  for (auto& [machines, link] : links_) link.is_blocked = false;
+  for (auto& [source, links] : links_) {
+    for (auto& [target, link] : links) link.is_blocked = false;
+  }
 }
 
 void Fabric::reset_connections(const Machine& left, const Machine& right) {
@@ -119,10 +121,13 @@ std::shared_ptr<Socket> Fabric::connect(Process& process, const std::string& add
   client->process = &process;
   client->peer = server;
   server->peer = client;
-  std::erase_if(connections_, [](const SocketPair& pair) {
-    return pair.first->process == nullptr && pair.second->process == nullptr &&
-           pair.second->inbound_segments.empty();
-  });
+  if (connections_.size() >= cleanup_size_) {
+    std::erase_if(connections_, [](const SocketPair& pair) {
+      return pair.first->process == nullptr && pair.second->process == nullptr &&
+             pair.second->inbound_segments.empty();
+    });
+    cleanup_size_ = connections_.size() + connections_.size() / 1024;
+  }
   connections_.emplace_back(client, server);
   send_segment(*client, Kind::kConnect);
   return client;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "tests/environment/scheduler.h"
@@ -113,9 +114,11 @@ class Fabric {
 
   World& world_;
   /// Never iterated in a way that depends on the order of its keys.
-  std::map<std::pair<const Machine*, const Machine*>, Link> links_;
+  std::unordered_map<const Machine*, std::unordered_map<const Machine*, Link>> links_;
   std::map<std::string, Binding> listeners_;
   std::vector<SocketPair> connections_;
+  /// The size of connections_ at which its closed entries are removed.
+  size_t cleanup_size_ = 0;
   uint64_t allocated_port_count_ = 0;
   uint64_t last_connection_id_ = 0;
 };

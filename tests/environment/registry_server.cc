@@ -26,17 +26,13 @@ std::vector<RegistryEntry> RegistryServer::read(const std::string& key,
 std::vector<RegistryEntry> RegistryServer::list_changes(const std::string& key,
                                                         Registry::Match match,
                                                         int64_t revision) const {
-  std::map<int64_t, RegistryEntry> changes;
-  for (auto found = entries_.lower_bound(key);
-       found != entries_.end() && matches_key(found->first, key, match); ++found) {
-    const Entry& entry = found->second;
-    if (entry.revision <= revision) continue;
-    changes[entry.revision] = {found->first, entry.value.value_or(""),
-                               entry.value ? entry.revision : 0};
-  }
   std::vector<RegistryEntry> result;
-  result.reserve(changes.size());
-  for (auto& [change_revision, change] : changes) result.push_back(std::move(change));
+  for (auto change = keys_by_revision_.upper_bound(revision); change != keys_by_revision_.end();
+       ++change) {
+    if (!matches_key(change->second, key, match)) continue;
+    const Entry& entry = entries_.at(change->second);
+    result.push_back({change->second, entry.value.value_or(""), entry.value ? entry.revision : 0});
+  }
   return result;
 }
 
@@ -63,13 +59,18 @@ Result<int64_t> RegistryServer::write(const RegistryWrite& request) {
 
 void RegistryServer::change_key(const std::string& key, std::optional<std::string> value,
                                 int64_t lease_id) {
-  const Entry& entry = entries_[key] = {std::move(value), ++revision_, lease_id};
+  Entry& entry = entries_[key];
+  keys_by_revision_.erase(entry.revision);
+  entry = {std::move(value), ++revision_, lease_id};
+  keys_by_revision_[revision_] = key;
   for (const Task& waiter : std::exchange(change_waiters_, {})) waiter();
   if (on_change) on_change({key, entry.value.value_or(""), entry.value ? entry.revision : 0});
 }
 
 void RegistryServer::restore_image(const Image& image) {
   entries_ = image.entries;
+  keys_by_revision_.clear();
+  for (const auto& [key, entry] : entries_) keys_by_revision_[entry.revision] = key;
   revision_ = image.revision;
   leases_ = image.leases;
   ++restore_count_;

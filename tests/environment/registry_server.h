@@ -91,6 +91,8 @@ class RegistryServer {
 
   Scheduler& scheduler_;
   std::map<std::string, Entry> entries_;
+  /// The key of each entry, by the revision of its last change.
+  std::map<int64_t, std::string> keys_by_revision_;
   int64_t revision_ = 1;
   std::map<int64_t, Lease> leases_;
   int64_t last_lease_id_ = 0;
