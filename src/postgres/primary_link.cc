@@ -67,6 +67,7 @@ void PrimaryLink::handle_receiver_end(const Error& error) {
     outage_time_ = now;
     last_failure_.clear();
   }
+  if (receiver_->has_seen_promotion()) outage_time_ = now;
   monitor_.reset();
   probe_.reset();
   feedback_slot_.reset();

@@ -40,7 +40,7 @@ class PrimaryLink {
   std::unique_ptr<PrimaryMonitor> monitor_;
   std::optional<FeedbackSlot> feedback_slot_;
   std::unique_ptr<Timer> retry_timer_;
-  /// When the link was created, or last stopped acknowledging.
+  /// When the link was created, last stopped acknowledging, or saw the primary's promotion end.
   TimePoint outage_time_;
   std::string last_failure_ = "connecting";
 };

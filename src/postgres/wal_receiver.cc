@@ -13,6 +13,13 @@ namespace {
 /// A walsender releases commits only when a status arrives, and ignores one that arrives just
 /// before it has caught up. Some versions also miss a wakeup until their next event.
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(3);
+/// The delay of each poll grows by this much, so that all take about 2 s.
+constexpr Duration kPromotionPollStep = std::chrono::milliseconds(2);
+constexpr int kPromotionPollCount = 45;
+
+bool is_in_recovery(const ReplicationConnection& connection) {
+  return connection.get_server_parameter("in_hot_standby") == "on";
+}
 
 /// Files of timelines that no standby has seen can belong to a primary that was replaced since.
 std::map<TimelineId, std::string> get_served_files(const ClusterView& cluster) {
@@ -42,9 +49,8 @@ Status WalReceiver::check_identity(const NodeIdentity& identity) const {
     return make_error(ErrorCode::kWrongSystemId, "the node has system_id={}; expected {}",
                       identity.metadata.system_id, configuration.system_id);
   }
-  if (connection_.get_server_parameter("in_hot_standby") == "on") {
+  if (is_in_recovery(connection_))
     return make_error(ErrorCode::kUnavailable, "the node is in recovery");
-  }
   RETURN_IF_ERROR(check_major_version(identity.metadata.server_version));
   if (stream_.get_adapter_metadata().empty()) {
     return check_node_log(identity, identity.metadata, stream_.get_flush_lsn());
@@ -61,10 +67,28 @@ Status WalReceiver::check_identity(const NodeIdentity& identity) const {
 
 void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
   if (!identity) return end_session(identity.error());
-  if (const Status status = check_identity(*identity); !status) return end_session(status.error());
+  if (const Status status = check_identity(*identity); !status) {
+    const bool may_be_promoted = status.error().code == ErrorCode::kUnavailable;
+    return wait_for_promotion(status.error(), may_be_promoted ? kPromotionPollCount : 0);
+  }
   metadata_ = std::move(identity->metadata);
   record_primary_flush(identity->flush_lsn);
   overlap_ = std::make_unique<OverlapCheck>(stream_, metadata_, [this] { start_download(); });
+}
+
+// A login costs the node 10 ms of CPU time, so repeated ones would slow the promotion that they
+// await. The WAL sender of this connection began as a cascading one, and is not used afterwards.
+void WalReceiver::wait_for_promotion(const Error& error, int remaining_count) {
+  if (remaining_count == 0 || !is_in_recovery(connection_)) return end_session(error);
+  silent_tick_count_ = 0;
+  // The server reports a change of in_hot_standby with the answer to any command.
+  connection_.execute("SHOW wal_block_size", [=, this](const Result<PqResult>& result) {
+    has_seen_promotion_ = result && !is_in_recovery(connection_);
+    if (!result || has_seen_promotion_) return end_session(error);
+    promotion_timer_ = stream_.get_loop().create_timer(
+        [=, this] { wait_for_promotion(error, remaining_count - 1); });
+    promotion_timer_->start((kPromotionPollCount - remaining_count + 1) * kPromotionPollStep);
+  });
 }
 
 void WalReceiver::start_download() {

@@ -24,6 +24,8 @@ class WalReceiver {
               std::function<void(Error)> on_ended);
 
   bool is_acknowledging() const { return writer_ != nullptr; }
+  /// Returns true if the session has ended because the node has left its recovery.
+  bool has_seen_promotion() const { return has_seen_promotion_; }
   /// Returns true while flow control keeps the primary's messages unread.
   bool is_throttled() const { return writer_ && is_throttled_; }
   /// Returns true if the witness stores log that it does not acknowledge.
@@ -45,6 +47,8 @@ class WalReceiver {
   void handle_tick(const Feedback& feedback);
 
  private:
+  /// Polls a node in recovery on the open connection, and then ends the session with `error`.
+  void wait_for_promotion(const Error& error, int remaining_count);
   Status check_identity(const NodeIdentity& identity) const;
   void handle_identity(Result<NodeIdentity> identity);
   void start_download();
@@ -82,9 +86,11 @@ class WalReceiver {
   Lsn primary_flush_lsn_;
   Lsn flushed_record_end_lsn_;
   bool is_throttled_ = false;
+  bool has_seen_promotion_ = false;
   /// Counts the ticks since the last message, which is cheaper than a clock read per message.
   uint32_t silent_tick_count_ = 0;
   std::unique_ptr<Timer> repeat_timer_;
+  std::unique_ptr<Timer> promotion_timer_;
   /// A position was reported after repeat_timer_ was started.
   bool has_recent_report_ = false;
   RoundTripMeter round_trip_meter_;

@@ -56,12 +56,15 @@ void Session::handle_startup_packet(std::string_view body) {
   has_parallel_flush_ =
       contains_text(packet.parameters["options"], postgres::kParallelFlushSetting);
   sender_timeout_ = contains_text(packet.parameters["options"], "wal_sender_timeout=5s") ? 5s : 60s;
-  for (const auto& [name, value] : {std::pair{"server_version", kServerVersion},
-                                    {"in_hot_standby", server_.recovery ? "on" : "off"}}) {
-    connection_->send_copy(encode_message(
-        'S', postgres::FieldWriter().write_string(name).write_string(value).take_output()));
-  }
+  has_reported_recovery_ = server_.recovery != nullptr;
+  report_parameter("server_version", kServerVersion);
+  report_parameter("in_hot_standby", has_reported_recovery_ ? "on" : "off");
   connection_->send_copy(postgres::encode_ready_for_query());
+}
+
+void Session::report_parameter(std::string_view name, std::string_view value) {
+  connection_->send_copy(encode_message(
+      'S', postgres::FieldWriter().write_string(name).write_string(value).take_output()));
 }
 
 void Session::schedule_statement(Duration delay) {
@@ -78,6 +81,9 @@ void Session::finish_statement(const std::optional<Rows>& rows) {
   }
   statements_.pop_front();
   if (!statements_.empty()) return schedule_statement();
+  if (!server_.recovery && std::exchange(has_reported_recovery_, false)) {
+    report_parameter("in_hot_standby", "off");
+  }
   connection_->send_copy(postgres::encode_ready_for_query());
   if (has_idle_timeout_ && !timeout_timer_->is_started()) timeout_timer_->start(kIdleTimeout);
   process_input();

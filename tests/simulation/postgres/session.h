@@ -34,6 +34,7 @@ class Session {
   using Rows = std::vector<postgres::PqResult::Row>;
 
   void process_input();
+  void report_parameter(std::string_view name, std::string_view value);
   void handle_startup_packet(std::string_view body);
   void schedule_statement(Duration delay = {});
   void finish_statement(const std::optional<Rows>& rows = std::nullopt);
@@ -67,6 +68,10 @@ class Session {
   std::unique_ptr<Timer> statement_timer_;
   TimePoint resume_time_;
   bool has_idle_timeout_ = false;
+  /// The value of in_hot_standby that the client knows.
+  bool has_reported_recovery_ = false;
+  /// The product prepares one statement per session.
+  std::string prepared_statement_;
   /// For idle_session_timeout and wal_sender_timeout.
   std::unique_ptr<Timer> timeout_timer_;
   Duration sender_timeout_{};
