@@ -7,6 +7,8 @@ import socket
 import time
 from concurrent import futures
 
+import pytest
+
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import run_rejoin
@@ -154,13 +156,18 @@ def test_demoted_primary_leaves_its_archive_backlog_to_its_successor(
     workload.verify_nodes(absent_nodes={HOME_NODE})
 
 
-def test_switchover_interrupts_a_slow_shutdown_checkpoint_and_needs_no_rewind(start_slow_postgres):
+@pytest.mark.parametrize("uses_rejoin", [False, True])
+def test_switchover_interrupts_a_slow_shutdown_checkpoint_and_needs_no_rewind(
+    start_slow_postgres, uses_rejoin
+):
     lab, workload = start_slow_postgres("--replicas=1")
     with slow_down_call(lab, HOME_NODE, "fsync", "checkpointer"):
         lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
         lab.wait_until_stopped(HOME_NODE)
     assert "immediate shutdown" in lab.read_log(HOME_NODE)
     wait_until(lambda: workload.count_rows(EAST_NODE) > 20, "the successor commits")
+    if uses_rejoin:
+        assert "already a standby on the stream's history" in run_rejoin(lab, HOME_NODE)
     lab.kill_nodes(EAST_NODE, wipe=True)
     lab.start_nodes(HOME_NODE)
     assert lab.wait_for_new_primary(EAST_NODE) == HOME_NODE

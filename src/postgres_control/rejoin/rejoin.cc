@@ -306,7 +306,7 @@ class Rejoin {
   }
 
   Result<bool> is_standby_on_history(const ControlData& data) const {
-    if (!(data.was_standby || directory_.is_demoted()) || directory_.has_primary_slot() ||
+    if (!(data.was_standby || directory_.has_begun_demotion()) || directory_.has_primary_slot() ||
         !find_timeline(primary_.metadata, data.metadata.timeline) ||
         data.min_recovery_lsn > find_timeline_divergence(data.metadata, primary_.metadata)) {
       return false;
@@ -513,13 +513,18 @@ class Rejoin {
       if (directory_.has_file("backup_label")) {
         return make_error(ErrorCode::kCorruption, "it is a backup that has not been recovered");
       }
-      filesystem::remove(directory_.get_path() / "standby.signal");
-      // Without it, check_common_log finds a node that lacked part of that WAL.
-      const Status completion =
-          complete_former_primary_wal(client_, active_, directory_, primary_.metadata);
-      if (!completion) report_progress("its WAL may be incomplete: " + completion.error().message);
-      RETURN_IF_ERROR(directory_.run_crash_recovery());
-      ASSIGN_OR_RETURN(data, directory_.read_control_data());
+      // After an interrupted demotion, a crash recovery would write the first record past the fork.
+      ASSIGN_OR_RETURN(const bool can_recover_as_standby, is_standby_on_history(data));
+      if (!can_recover_as_standby) {
+        filesystem::remove(directory_.get_path() / "standby.signal");
+        // Without it, check_common_log finds a node that lacked part of that WAL.
+        const Status completion =
+            complete_former_primary_wal(client_, active_, directory_, primary_.metadata);
+        if (!completion)
+          report_progress("its WAL may be incomplete: " + completion.error().message);
+        RETURN_IF_ERROR(directory_.run_crash_recovery());
+        ASSIGN_OR_RETURN(data, directory_.read_control_data());
+      }
     }
     ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
     if (is_on_history) {
