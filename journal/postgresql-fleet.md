@@ -191,3 +191,10 @@ All 6,200,500 acknowledged inserts were on the surviving primaries, which was ch
 2. **A new leader's logins.** Standby controllers could keep their connections open, or an attempt's probe could wait for a login that is in progress.
 3. **One process per switchover.** A command for many streams would share the registry, the connections and the scheduler.
 4. **The detection of a lost log host,** 1.8 s against a timeout of 1.25 s.
+
+## The cost of a promotion
+
+### Question
+
+The standbys' machines were the limit, with both their CPUs and their disks nearly saturated. With 80 clusters, one pair of those machines has the same load as in the
+fleet. Which of the two remains the limit once the witness stops its repeated logins, and where do a log host's loss and an attach spend their time?

@@ -17,6 +17,8 @@ from topology import ZONES, get_database_port
 
 WARM_UP_SECONDS = 5
 MIN_PAUSE_SECONDS = 0.5
+# A watch does not outlast its etcd member, and the faults hit the other zones.
+WATCHED_ZONE = "west"
 
 
 class Acknowledgement(NamedTuple):
@@ -44,7 +46,7 @@ def run_load(machine: Machine, label: str, rate: float, seconds: float) -> None:
     if path.exists():
         raise SystemExit(f"label={label} was used before")
     watch = subprocess.Popen(
-        [*machine.make_etcdctl_command(machine.zone), "watch", "--prefix", STREAM_KEY_PREFIX],
+        [*machine.make_etcdctl_command(WATCHED_ZONE), "watch", "--prefix", STREAM_KEY_PREFIX],
         stdout=subprocess.PIPE,
         text=True,
     )
