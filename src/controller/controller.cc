@@ -6,6 +6,7 @@
 #include "controller/detection/stream_supervisor.h"
 #include "controller/events/event_recorder.h"
 #include "controller/leadership/cluster_record_writer.h"
+#include "controller/leadership/connection_keeper.h"
 #include "controller/leadership/continuity_monitor.h"
 #include "controller/leadership/leader_election.h"
 #include "controller/leadership/leader_monitor.h"
@@ -251,9 +252,13 @@ class ControllerImpl final : public Controller {
     if (is_tick_overdue()) restart_observation();
     tick_time_ = loop_.get_time();
     tick_timer_->start(supervision_.times.tick_interval);
+    supervision_.first_contact_count = 0;
     review_rollback();
     update_leadership();
     if (supervision_.may_act) cluster_record_writer_.review_record();
+    if (!is_leader_ && !stop_deadline_) {
+      connection_keeper_.handle_tick(supervision_.times.tick_interval);
+    }
     for (const auto& [name, monitor] : monitors_) {
       monitor->handle_tick(
           {.leadership = election_.get_own_leadership(),
@@ -339,6 +344,7 @@ class ControllerImpl final : public Controller {
   EventRecorder event_recorder_{supervision_.context, cluster_};
   OffloadRecorder offload_recorder_{supervision_.context, cluster_,
                                     options_.offload_record_interval};
+  ConnectionKeeper connection_keeper_{supervision_.context, cluster_};
   LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;

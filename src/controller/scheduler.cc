@@ -12,19 +12,27 @@ size_t get_index(WorkClass work_class) {
   return static_cast<size_t>(work_class);
 }
 
+std::set<std::string> list_machines(const std::vector<std::string>& addresses) {
+  std::set<std::string> machines;
+  for (const std::string& address : addresses) machines.emplace(get_machine_name(address));
+  machines.erase("");
+  return machines;
+}
+
 }  // namespace
 
 Scheduler::Ticket::Ticket(Scheduler& scheduler, WorkClass work_class,
-                          std::set<std::string> machines, Task on_granted)
+                          std::set<std::string> machines, bool needs_one_machine, Task on_granted)
     : scheduler_(scheduler),
       class_(work_class),
       machines_(std::move(machines)),
+      needs_one_machine_(needs_one_machine),
       on_granted_(std::make_shared<Task>(std::move(on_granted))) {
   std::list<Ticket*>& queue = scheduler_.queues_[get_index(class_)];
   // While the timer runs, the free capacity belongs to the tickets that wait.
   const bool is_next = queue.empty() || !scheduler_.grant_timer_->is_started();
   if (is_next && scheduler_.has_total_capacity(class_) && scheduler_.has_machine_capacity(*this)) {
-    scheduler_.count_ticket(*this, 1);
+    scheduler_.start_work(*this);
   } else {
     queue_entry_ = queue.insert(queue.end(), this);
   }
@@ -36,8 +44,23 @@ Scheduler::Ticket::~Ticket() {
     return;
   }
   scheduler_.count_ticket(*this, -1);
-  const bool is_awaited = !std::ranges::all_of(scheduler_.queues_, &std::list<Ticket*>::empty);
-  if (is_awaited && !scheduler_.grant_timer_->is_started()) scheduler_.grant_timer_->start({});
+  scheduler_.schedule_grants();
+}
+
+void Scheduler::Ticket::assign_machine(const std::string& address) {
+  std::set<std::string> machines = list_machines({address});
+  if (machines == machines_) return;
+  scheduler_.count_ticket(*this, -1);
+  machines_ = std::move(machines);
+  scheduler_.count_ticket(*this, 1);
+  scheduler_.schedule_grants();
+}
+
+bool Scheduler::Ticket::should_avoid(const std::string& address) const {
+  const std::string machine(get_machine_name(address));
+  const size_t max_count = scheduler_.limits_[get_index(class_)].per_machine.max_count;
+  const size_t count = scheduler_.count_machine_work(machine, class_);
+  return !machines_.contains(machine) && count > 0 && count >= max_count / 8;
 }
 
 Scheduler::Scheduler(EventLoop& loop, const SchedulerLimits& limits)
@@ -45,10 +68,14 @@ Scheduler::Scheduler(EventLoop& loop, const SchedulerLimits& limits)
 
 std::unique_ptr<Scheduler::Ticket> Scheduler::request_ticket(
     WorkClass work_class, const std::vector<std::string>& addresses, Task on_granted) {
-  std::set<std::string> machines;
-  for (const std::string& address : addresses) machines.emplace(get_machine_name(address));
-  machines.erase("");
-  return std::make_unique<Ticket>(*this, work_class, std::move(machines), std::move(on_granted));
+  return std::make_unique<Ticket>(*this, work_class, list_machines(addresses),
+                                  /*needs_one_machine=*/false, std::move(on_granted));
+}
+
+std::unique_ptr<Scheduler::Ticket> Scheduler::request_ticket_for_any(
+    WorkClass work_class, const std::vector<std::string>& addresses, Task on_granted) {
+  return std::make_unique<Ticket>(*this, work_class, list_machines(addresses),
+                                  /*needs_one_machine=*/true, std::move(on_granted));
 }
 
 void Scheduler::set_max_count(WorkClass work_class, size_t max_count) {
@@ -73,13 +100,41 @@ bool Scheduler::has_total_capacity(WorkClass work_class) const {
   return is_within_limit(running_counts_, work_class, limits_[get_index(work_class)].total);
 }
 
+size_t Scheduler::count_machine_work(const std::string& machine, WorkClass work_class) const {
+  const auto counts = machine_counts_.find(machine);
+  if (counts == machine_counts_.end()) return 0;
+  return std::reduce(counts->second.begin(), counts->second.begin() + get_index(work_class) + 1);
+}
+
 bool Scheduler::has_machine_capacity(const Ticket& ticket) const {
+  const size_t max_count = limits_[get_index(ticket.class_)].per_machine.max_count;
+  const auto is_half_loaded = [&](const std::string& machine) {
+    return 2 * count_machine_work(machine, ticket.class_) >= max_count;
+  };
+  if (ticket.needs_one_machine_ && ticket.machines_.size() > 1 &&
+      std::ranges::all_of(ticket.machines_, is_half_loaded)) {
+    return false;
+  }
   return std::ranges::all_of(ticket.machines_, [&](const std::string& machine) {
     const auto counts = machine_counts_.find(machine);
     return counts == machine_counts_.end() ||
            is_within_limit(counts->second, ticket.class_,
                            limits_[get_index(ticket.class_)].per_machine);
   });
+}
+
+void Scheduler::start_work(Ticket& ticket) {
+  if (ticket.needs_one_machine_ && !ticket.machines_.empty()) {
+    ticket.machines_ = {std::ranges::min(ticket.machines_, {}, [&](const std::string& machine) {
+      return count_machine_work(machine, ticket.class_);
+    })};
+  }
+  count_ticket(ticket, 1);
+}
+
+void Scheduler::schedule_grants() {
+  const bool is_awaited = !std::ranges::all_of(queues_, &std::list<Ticket*>::empty);
+  if (is_awaited && !grant_timer_->is_started()) grant_timer_->start({});
 }
 
 void Scheduler::count_ticket(const Ticket& ticket, int increment) {
@@ -99,7 +154,7 @@ void Scheduler::grant_waiting_tickets() {
       Ticket& ticket = **entry++;
       if (!has_machine_capacity(ticket)) continue;
       queue.erase(*std::exchange(ticket.queue_entry_, std::nullopt));
-      count_ticket(ticket, 1);
+      start_work(ticket);
       handlers.push_back(ticket.on_granted_);
     }
   }

@@ -43,20 +43,26 @@ class Scheduler {
   class Ticket {
    public:
     Ticket(Scheduler& scheduler, WorkClass work_class, std::set<std::string> machines,
-           Task on_granted);
+           bool needs_one_machine, Task on_granted);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket();
 
     WorkClass get_class() const { return class_; }
     bool is_granted() const { return !queue_entry_; }
+    /// Counts the work on the machine of `address` alone. Requires is_granted().
+    void assign_machine(const std::string& address);
+    /// Returns true if the work counts on another machine than that of `address`, which already has
+    /// a substantial share of its limit.
+    bool should_avoid(const std::string& address) const;
 
    private:
     friend class Scheduler;
 
     Scheduler& scheduler_;
     const WorkClass class_;
-    const std::set<std::string> machines_;
+    std::set<std::string> machines_;
+    const bool needs_one_machine_;
     const std::shared_ptr<Task> on_granted_;
     std::optional<std::list<Ticket*>::iterator> queue_entry_;
   };
@@ -68,6 +74,12 @@ class Scheduler {
   std::unique_ptr<Ticket> request_ticket(WorkClass work_class,
                                          const std::vector<std::string>& addresses,
                                          Task on_granted);
+  /// Like request_ticket, for work that will load only one of `addresses`. It starts once one of
+  /// their machines is below half of its limit and none is at its limit, and counts on the least
+  /// loaded one. So a slow machine leaves the waiting work to the others.
+  std::unique_ptr<Ticket> request_ticket_for_any(WorkClass work_class,
+                                                 const std::vector<std::string>& addresses,
+                                                 Task on_granted);
   /// Applies from the next request or release of a ticket.
   void set_max_count(WorkClass work_class, size_t max_count);
   size_t count_running(WorkClass work_class) const;
@@ -78,7 +90,11 @@ class Scheduler {
 
   static bool is_within_limit(const Counts& counts, WorkClass work_class, WorkLimit limit);
   bool has_total_capacity(WorkClass work_class) const;
+  /// Returns the work of `work_class` and the higher classes.
+  size_t count_machine_work(const std::string& machine, WorkClass work_class) const;
   bool has_machine_capacity(const Ticket& ticket) const;
+  void start_work(Ticket& ticket);
+  void schedule_grants();
   void count_ticket(const Ticket& ticket, int increment);
   void grant_waiting_tickets();
 

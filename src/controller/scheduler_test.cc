@@ -59,6 +59,25 @@ TEST_F(SchedulerTest, ABusyMachineDelaysOnlyItsOwnWork) {
   EXPECT_THAT(granted_names_, ElementsAre("e", "c"));
 }
 
+TEST_F(SchedulerTest, WorkForAnyMachineGoesToTheOneThatFinishesFirst) {
+  const auto request_for_any = [this](const std::string& name) -> Scheduler::Ticket& {
+    tickets_[name] = scheduler_.request_ticket_for_any(kFailover, {"fast:1", "slow:1"}, [] {});
+    return *tickets_[name];
+  };
+  EXPECT_FALSE(request_for_any("a").should_avoid("slow:1"));
+  EXPECT_TRUE(request_for_any("b").should_avoid("fast:1"));
+  Scheduler::Ticket& ticket = request_for_any("c");
+  EXPECT_FALSE(ticket.is_granted());
+  release_ticket("a");
+  ASSERT_TRUE(ticket.is_granted());
+  EXPECT_TRUE(ticket.should_avoid("slow:1"));
+  EXPECT_FALSE(ticket.should_avoid("fast:1"));
+
+  // The other machine's node can be unusable, and then the full limit applies.
+  ticket.assign_machine("slow:1");
+  EXPECT_FALSE(request_for_any("d").is_granted());
+}
+
 TEST_F(SchedulerTest, GrantsInTheOrderOfTheRequests) {
   for (const char* name : {"a", "b", "c", "canceled", "d"}) request_ticket(name, kPlanned, "");
   release_ticket("canceled");

@@ -6,6 +6,7 @@
 #include "controller/controller.h"
 #include "controller/detection/disk_monitor.h"
 #include "controller/detection/failure_detector.h"
+#include "controller/detection/term_starts.h"
 #include "controller/detection/witness_monitor.h"
 #include "controller/placement/load_balancer.h"
 #include "controller/scheduler.h"
@@ -28,6 +29,9 @@ struct Supervision {
   std::function<void(const Configuration& active)> on_suspected;
   LoadBalancer load_balancer{5 * times.failure_timeout};
   DiskMonitor disk_monitor{times, cluster};
+  TermStarts term_starts{times.setup_timeout};
+  /// The primaries that got their first routine probe in this tick.
+  size_t first_contact_count = 0;
   /// A standby observes like the leader, and changes nothing.
   bool may_act = false;
   /// Reconfigurations that were refused or failed, by stream.

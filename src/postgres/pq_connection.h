@@ -78,6 +78,9 @@ class PqConnection {
   const std::string& get_sqlstate() const { return sqlstate_; }
   /// Returns a value that the server reported, such as `server_version`, or an empty string.
   std::string get_server_parameter(const std::string& name) const;
+  /// The flag is the caller's, for statements that it prepares once per connection.
+  bool is_prepared() const { return is_prepared_; }
+  void mark_prepared() { is_prepared_ = true; }
 
  private:
   struct Command {
@@ -123,6 +126,7 @@ class PqConnection {
   std::string sqlstate_;
   std::string handshake_sqlstate_;
   bool is_connected_ = false;
+  bool is_prepared_ = false;
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,7 @@
 #include "postgres_control/node/process_work.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/node/witness_plans.h"
+#include "postgres_control/node/witness_silence.h"
 #include "postgres_control/patroni/patroni.h"
 #include "postgres_control/patroni/patroni_supervisor.h"
 #include "postgres_control/postgres_rules.h"
@@ -17,9 +18,6 @@
 
 namespace walwitness::postgres {
 namespace {
-
-/// The witness_silence of a primary to which no witness is connected.
-constexpr Duration kUnboundedSilence = std::chrono::hours(24);
 
 class PostgresDriver final : public DatabaseDriver {
  public:
@@ -76,7 +74,8 @@ class PostgresDriver final : public DatabaseDriver {
                                  });
       }
       if (!status.is_serving_primary) return session.finish(on_done, std::move(status));
-      status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
+      status.witness_silence = witness_silences_[configuration.stream].measure_silence(
+          loop_.get_time(), state.witness_reply_time);
       session.run_query(
           std::string(get_module_query()), [=, &session](const PqResult& result) mutable {
             const bool has_module = result.get_text(0, 0) == "t";
@@ -85,6 +84,14 @@ class PostgresDriver final : public DatabaseDriver {
             session.finish(on_done, std::move(status));
           });
     });
+  }
+
+  void keep_connection(const Configuration& configuration, const Member& node,
+                       Duration timeout) override {
+    const Callback<void> on_done = [](const Status&) {};
+    NodeSession& session = open_session(configuration, node, timeout, on_done).session;
+    // The state shows a smart shutdown, which waits for this connection.
+    session.read_state([on_done, &session](const NodeState&) { session.finish(on_done, {}); });
   }
 
   void seal(const Member& node, const Seal& request, Duration timeout,
@@ -123,13 +130,13 @@ class PostgresDriver final : public DatabaseDriver {
   void check_readiness(const Configuration& configuration, const Member& node,
                        const std::vector<NodeRecord>& hosts, Duration timeout,
                        Callback<NodeReadiness> on_done) override {
-    start_check(nullptr, configuration, node, hosts, timeout, on_done);
+    start_check(/*is_inspection=*/false, configuration, node, hosts, timeout, on_done);
   }
 
   bool inspect_node(const Configuration& configuration, const Member& node, const NodeRecord* host,
                     Duration timeout, const Callback<NodeReadiness>& on_done) override {
     if (!login_files_) login_files_.emplace(loop_, "");
-    start_check(&sessions_, configuration, node,
+    start_check(/*is_inspection=*/true, configuration, node,
                 host ? std::vector{*host} : std::vector<NodeRecord>{}, timeout,
                 [this, on_done](Result<NodeReadiness> readiness) {
                   if (readiness) readiness->fingerprint ^= login_files_->get_fingerprint();
@@ -145,11 +152,6 @@ class PostgresDriver final : public DatabaseDriver {
   }
 
  private:
-  struct WitnessReply {
-    std::string reply_time;
-    TimePoint first_seen_time;
-  };
-
   template <typename T>
   OperationContext open_session(const Configuration& configuration, const Member& node,
                                 Duration timeout, const Callback<T>& on_done) {
@@ -159,11 +161,11 @@ class PostgresDriver final : public DatabaseDriver {
     return {session, sessions_, registry_, witnesses_, node, timeout};
   }
 
-  void start_check(SessionPool* shared_sessions, const Configuration& configuration,
-                   const Member& node, const std::vector<NodeRecord>& hosts, Duration timeout,
+  void start_check(bool is_inspection, const Configuration& configuration, const Member& node,
+                   const std::vector<NodeRecord>& hosts, Duration timeout,
                    const Callback<NodeReadiness>& on_done) {
     const auto check = checks_.emplace(checks_.end());
-    check->emplace(loop_, registry_, shared_sessions, configuration, node, hosts, timeout,
+    check->emplace(loop_, registry_, sessions_, is_inspection, configuration, node, hosts, timeout,
                    [=, this](Result<NodeReadiness> readiness) {
                      // A controller resends nothing to a standby that it never saw disconnected.
                      if ((*check)->has_unverified_log()) {
@@ -201,14 +203,6 @@ class PostgresDriver final : public DatabaseDriver {
     });
   }
 
-  /// The reply time comes from the witness's clock, so only a change of it means anything.
-  Duration measure_silence(const std::string& stream, const std::string& reply_time) {
-    if (reply_time.empty()) return kUnboundedSilence;
-    WitnessReply& reply = witness_replies_[stream];
-    if (reply.reply_time != reply_time) reply = {reply_time, loop_.get_time()};
-    return loop_.get_time() - reply.first_seen_time;
-  }
-
   EventLoop& loop_;
   Registry& registry_;
   const PostgresRules rules_;
@@ -219,7 +213,7 @@ class PostgresDriver final : public DatabaseDriver {
   std::list<std::optional<ReadinessCheck>> checks_;
   std::optional<LoginFileMonitor> login_files_;
   /// By stream.
-  std::map<std::string, WitnessReply> witness_replies_;
+  std::map<std::string, WitnessSilence> witness_silences_;
   Lifetime lifetime_;
 };
 

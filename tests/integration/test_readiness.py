@@ -125,6 +125,16 @@ def stop_server(lab, name):
     lab.start_nodes(name)
 
 
+@contextlib.contextmanager
+def freeze_postmaster(lab, name):
+    pid = int((lab.get_data_directory(name) / "postmaster.pid").read_text().split()[0])
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 MISTAKE_GROUPS = {
     "files": (
         ((misspell_parameter, "ignores every reload"), (reject_witness, "pg_hba.conf rejects")),
@@ -134,6 +144,7 @@ MISTAKE_GROUPS = {
     "resources": (
         ((pause_replay, "replay is paused"), (freeze_replay, "behind the log")),
         ((use_slots, "max_replication_slots"), (use_connections, "max_connections")),
+        ((freeze_postmaster, "does not answer"), (freeze_postmaster, "does not answer")),
         ((stop_server, "does not answer"), (stop_server, "does not answer")),
     ),
 }

@@ -37,6 +37,11 @@ struct StreamOrigin {
 /// may destroy the driver. A node that cannot be reached gives kUnavailable or kTimeout.
 class DatabaseDriver {
  public:
+  static constexpr Duration kConnectionInterval = std::chrono::seconds(6);
+  /// How many nodes each kind of background work may contact for the first time, per tick of 100
+  /// ms. Faster logins would queue until they time out, and each would then be repeated.
+  static constexpr size_t kMaxFirstContactCount = 30;
+
   virtual ~DatabaseDriver() = default;
 
   virtual const DatabaseRules& get_rules() const {
@@ -68,6 +73,11 @@ class DatabaseDriver {
   /// promoted only if both its system_id and its commit_position belong to the configuration.
   virtual void get_status(const Configuration& configuration, const Member& node, Duration timeout,
                           Callback<DatabaseStatus> on_done) = 0;
+
+  /// Opens the connection to `node` that the other methods use, or keeps it open for another
+  /// kConnectionInterval. Changes nothing on the node. Needed only where a login is expensive.
+  virtual void keep_connection(const Configuration&, const Member& /*node*/, Duration /*timeout*/) {
+  }
 
   /// Sent to the active primary, and to replicas if data loss is allowed. The primary's response
   /// alone fixes the end of the log if it has the configured incarnation and is_log_intact, so

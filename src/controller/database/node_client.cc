@@ -20,6 +20,11 @@ NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories)
   drivers_.try_emplace(DatabaseKind::kNative, create_native_driver(loop, *this));
 }
 
+NodeClient::NodeClient(NodeClient& other, EventLoop& loop)
+    : clients_(loop), mark_polls_(loop, clients_), drivers_(other.drivers_) {
+  drivers_[DatabaseKind::kNative] = create_native_driver(loop, *this);
+}
+
 void NodeClient::poll_host(const Member& host, const GetHostStatus& request, Duration timeout,
                            Callback<HostStatus> on_done) {
   call(host, request, timeout, verify_name(host, std::move(on_done)));

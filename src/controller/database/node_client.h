@@ -15,6 +15,8 @@ namespace walwitness {
 class NodeClient {
  public:
   NodeClient(EventLoop& loop, const DriverFactories& driver_factories);
+  /// Has its own connections for the native protocol, and shares the other drivers of `other`.
+  NodeClient(NodeClient& other, EventLoop& loop);
 
   /// Sends a request of the native protocol.
   template <typename Request>
@@ -50,7 +52,7 @@ class NodeClient {
  private:
   RpcPool clients_;
   SharedMarkPolls mark_polls_;
-  std::map<DatabaseKind, std::unique_ptr<DatabaseDriver>> drivers_;
+  std::map<DatabaseKind, std::shared_ptr<DatabaseDriver>> drivers_;
 };
 
 /// Returns the driver for databases that embed the client library.

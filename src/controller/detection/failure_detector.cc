@@ -13,6 +13,19 @@ FailureDetector::FailureDetector(const DetectionTimes& times, const Configuratio
       witness_incarnation_(get_leading_witness(configuration).incarnation),
       start_time_(start_time) {}
 
+void FailureDetector::mark_term_new(size_t other_term_count) {
+  if (!has_slow_setup_) return;
+  const Duration timeout =
+      times_.failure_timeout + times_.failure_timeout / 2 * static_cast<int64_t>(other_term_count);
+  first_answer_timeout_ = std::max(first_answer_timeout_, std::min(timeout, times_.setup_timeout));
+}
+
+/// Without the witness's evidence, one late answer would otherwise depose a new primary.
+Duration FailureDetector::get_probe_timeout() const {
+  const bool is_starting = first_answer_timeout_ > Duration{} && !has_primary_connected_;
+  return is_starting ? times_.failure_timeout : times_.probe_timeout;
+}
+
 void FailureDetector::record_report(TimePoint request_time, const StreamStatus* status) {
   if (request_time < start_time_) return;
   Report report{request_time, WitnessState::kNotServing, request_time, {}, false, false};
@@ -143,13 +156,14 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
 /// term counts its silence from the term's start, however long the promotion has taken.
 bool FailureDetector::is_setup_running(TimePoint now) const {
   if (has_primary_connected_) return false;
-  if (probe_->state == PrimaryState::kSilent) {
-    return has_slow_setup_ && is_term_new_ && now - probe_->state_time < times_.setup_timeout;
-  }
+  if (probe_->state == PrimaryState::kSilent)
+    return now - probe_->state_time < first_answer_timeout_;
+  // The load of other new terms slows the witness's logins too.
+  const Duration timeout =
+      times_.setup_timeout + std::max(first_answer_timeout_ - times_.failure_timeout, Duration{});
   return probe_->state == PrimaryState::kServing && report_->state == WitnessState::kServing &&
          !report_->is_primary_stalled &&
-         (report_->primary_silence < times_.setup_timeout ||
-          now - progress_time_ < times_.setup_timeout);
+         (report_->primary_silence < timeout || now - progress_time_ < timeout);
 }
 
 Diagnosis FailureDetector::diagnose_silent_host() const {

@@ -60,8 +60,10 @@ class FailureDetector {
                   TimePoint start_time);
 
   /// Tells that the term began at start_time. Until its witness has heard it, a PostgreSQL primary
-  /// then gets setup_timeout to answer: its promotion and its first logins load its machine.
-  void mark_term_new() { is_term_new_ = true; }
+  /// then gets failure_timeout to answer, and up to setup_timeout if `other_term_count` other new
+  /// terms load its machine. The highest count of all calls applies.
+  void mark_term_new(size_t other_term_count);
+  Duration get_probe_timeout() const;
 
   /// `status` is nullptr if the host did not list the stream.
   void record_report(TimePoint request_time, const StreamStatus* status);
@@ -119,7 +121,8 @@ class FailureDetector {
   DetectionTimes times_;
   Term term_;
   bool has_slow_setup_;
-  bool is_term_new_ = false;
+  /// How long the primary may be silent until its witness has heard it.
+  Duration first_answer_timeout_{};
   Incarnation primary_incarnation_;
   Incarnation witness_incarnation_;
   TimePoint start_time_;

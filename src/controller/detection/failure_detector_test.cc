@@ -83,9 +83,9 @@ TEST_F(FailureDetectorTest, LinkGetsItsSetupTimeoutAfterALongPromotion) {
 TEST_F(FailureDetectorTest, NewPostgresPrimaryMayAnswerLateUntilItsWitnessHasHeardIt) {
   Configuration configuration = make_base();
   configuration.database = DatabaseKind::kPostgres;
-  const auto begin_term = [&](bool is_connected) {
+  const auto begin_term = [&](bool is_connected, size_t other_term_count = 39) {
     detector_ = FailureDetector(DetectionTimes(1s), configuration, now_);
-    detector_.mark_term_new();
+    detector_.mark_term_new(other_term_count);
     report_.primary_silence = {};
     report_.is_primary_connected = is_connected;
   };
@@ -94,6 +94,11 @@ TEST_F(FailureDetectorTest, NewPostgresPrimaryMayAnswerLateUntilItsWitnessHasHea
   begin_term(/*is_connected=*/false);
   EXPECT_FALSE(observe_for(3600ms).cause);
   EXPECT_EQ(observe_for(1s).cause, Cause::kPrimaryFailed);
+
+  begin_term(/*is_connected=*/false, /*other_term_count=*/0);
+  EXPECT_EQ(detector_.get_probe_timeout(), 1s);
+  EXPECT_FALSE(observe_for(800ms).cause);
+  EXPECT_EQ(observe_for(600ms).cause, Cause::kPrimaryFailed) << "nothing else loads its machine";
 
   begin_term(/*is_connected=*/true);
   EXPECT_EQ(observe_for(1200ms).cause, Cause::kPrimaryFailed);

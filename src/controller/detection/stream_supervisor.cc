@@ -38,7 +38,7 @@ WorkClass classify_work(const ReconfigurationRequest& request) {
   return request.changes_witnesses ? WorkClass::kRepair : WorkClass::kFailover;
 }
 
-/// Returns the addresses of the database nodes that do most of the work.
+/// Returns the addresses of the database nodes, one of which will do most of the work.
 std::vector<std::string> list_loaded_addresses(const Configuration& active, Cause cause) {
   if (cause != Cause::kPrimaryFailed && cause != Cause::kPrimaryStalled &&
       cause != Cause::kPromote) {
@@ -86,6 +86,10 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
   if (std::exchange(record_revision_, stream.revision) == stream.revision) return;
   record_time_ = get_time();
   const Configuration& active = stream.record.active;
+  if (reconfiguration_ && stream.record.pending) {
+    const Member* candidate = find_member(active.replicas, stream.record.pending->primary);
+    if (candidate) ticket_->assign_machine(candidate->address);
+  }
   const auto previous = std::exchange(configuration_version_, {active.term, active.revision});
   if (previous != configuration_version_) maintenance_.restart();
   witness_policy_.follow_record(stream.record, get_time());
@@ -96,10 +100,16 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
   if (previous.first == active.term) return;
   if (previous.first != Term{}) setup_deadline_ = get_time() + supervision_.times.setup_timeout;
   restart_observation(stream);
-  if (previous.first != Term{}) detector_.mark_term_new();
+  if (previous.first != Term{}) supervision_.term_starts.record_start(active, get_time());
+  update_setup_load(active);
   retry_backoff_.reset();
   placement_backoff_.restart(get_time());
   last_blocking_reason_.clear();
+}
+
+void StreamSupervisor::update_setup_load(const Configuration& active) {
+  if (get_time() >= setup_deadline_) return;
+  detector_.mark_term_new(supervision_.term_starts.count_other_starts(active, get_time()));
 }
 
 void StreamSupervisor::restart_observation(const StoredStream& stream) {
@@ -134,8 +144,11 @@ bool StreamSupervisor::act_on_observations(const StoredStream& stream) {
   if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
       stream.record.active.term != Term{} && !probe_permit_ &&
       (detector_.is_routine_probe_due(get_time()) || asynchrony_tracker_.is_probe_due())) {
-    probe_primary(stream.record.active);
+    is_primary_contacted_ = is_primary_contacted_ || ++supervision_.first_contact_count <=
+                                                         DatabaseDriver::kMaxFirstContactCount;
+    if (is_primary_contacted_) probe_primary(stream.record.active);
   }
+  is_primary_contacted_ &= supervision_.may_act;
   if (reconfiguration_ && reconfiguration_->may_claim_term()) return false;
   log_activation(stream.record);
   if (stream.record.pending || stream.record.active.term == Term{}) {
@@ -210,6 +223,7 @@ bool StreamSupervisor::review_promotion_requests(const StoredStream& stream) {
 
 void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
   const Configuration& active = stream.record.active;
+  update_setup_load(active);
   const bool is_committing =
       witness_policy_.get_monitor().has_healthy_witness(get_time(), leading_witness_.name);
   Diagnosis diagnosis = is_committing ? Diagnosis{} : detector_.diagnose(get_time(), host);
@@ -346,7 +360,7 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
   probe_permit_ = supervision_.probe_limit.try_acquire();
   if (!probe_permit_) return;
   NodeClient& nodes = supervision_.context.nodes;
-  const Duration timeout = supervision_.times.probe_timeout;
+  const Duration timeout = detector_.get_probe_timeout();
   auto on_status = [this, request_time = get_time(),
                     track_result = asynchrony_tracker_.begin_probe(active)](
                        const Result<DatabaseStatus>& status) {
@@ -415,10 +429,13 @@ void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnos
   }
   witness_policy_.record_start(request);
   if (!ticket_ || ticket_->get_class() != work_class) {
-    ticket_ = supervision_.scheduler.request_ticket(
+    ticket_ = supervision_.scheduler.request_ticket_for_any(
         work_class, list_loaded_addresses(active, request.cause), request_review_);
   }
   if (!ticket_->is_granted()) return;
+  for (const Member& replica : active.replicas) {
+    if (ticket_->should_avoid(replica.address)) request.busy_nodes.insert(replica.name);
+  }
 
   reconfiguration_ = std::make_unique<Reconfiguration>(
       supervision_.context, supervision_.cluster, stream, std::move(request),

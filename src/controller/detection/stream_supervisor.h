@@ -28,6 +28,8 @@ class StreamSupervisor {
  private:
   bool act_on_observations(const StoredStream& stream);
   void follow_record(const StoredStream& stream);
+  /// Tells the detector of a new term how many others load its primary's machine.
+  void update_setup_load(const Configuration& active);
   /// Logs a term that a command or another controller has activated.
   void log_activation(const StreamRecord& record);
   void review_pending(const StoredStream& stream);
@@ -69,6 +71,8 @@ class StreamSupervisor {
   AsynchronyTracker asynchrony_tracker_;
   ConcurrencyLimit::Permit probe_permit_;
   bool are_replicas_contacted_ = false;
+  /// A routine probe was sent since the controller became the leader.
+  bool is_primary_contacted_ = false;
 
   std::unique_ptr<Reconfiguration> reconfiguration_;
   /// That of reconfiguration_. Without one it waits, for as long as each review requests it again,

@@ -24,6 +24,7 @@ void StreamMaintenance::restart() {
   archive_lifetime_.reset();
   archive_time_ = TimePoint{};
   configured_nodes_.clear();
+  awaited_nodes_.clear();
   configuration_lifetime_.reset();
   // Whoever changed the configuration is sending it right now.
   resend_backoff_.reset();
@@ -142,7 +143,10 @@ void StreamMaintenance::resend_configuration(const Configuration& configuration,
   if (!permit) return;
   resend_backoff_.record_event(context.loop.get_time());
   for (const Member& node : nodes) {
+    const bool has_lock = configuration.database != DatabaseKind::kNative;
+    if (has_lock && !awaited_nodes_.insert(node.name).second) continue;
     auto on_applied = [this, permit, name = node.name](const Status& status) {
+      awaited_nodes_.erase(name);
       if (!status) return log_debug("cannot send a configuration to {}: {}", name, status.error());
       configured_nodes_.insert(name);
       reconnected_nodes_.erase(name);

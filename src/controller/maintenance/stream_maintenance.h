@@ -41,6 +41,8 @@ class StreamMaintenance {
   std::optional<TimePoint> removal_time_;
   /// The nodes that have acknowledged a resend of the active configuration.
   std::set<std::string> configured_nodes_;
+  /// Those with a running resend. Another would need a login, and then wait for the node's lock.
+  std::set<std::string> awaited_nodes_;
   std::set<std::string> disconnected_nodes_;
   /// Those that have connected again, until they acknowledge a resend.
   std::set<std::string> reconnected_nodes_;

@@ -117,7 +117,8 @@ class MemberChooser {
   }
 
   /// Lower is better. Without data loss every candidate reaches the same end of the log.
-  std::tuple<uint64_t, bool, bool, bool, std::pair<bool, int64_t>, bool, bool, bool, int, uint64_t>
+  std::tuple<uint64_t, bool, bool, bool, std::pair<bool, int64_t>, bool, bool, bool, bool, int,
+             uint64_t>
   rank_choice(const MemberChoice& choice) const {
     const std::string& name = choice.primary.name;
     const Lsn own_end_lsn = ranges_.at(name).end_lsn;
@@ -131,6 +132,7 @@ class MemberChooser {
             choice.is_placement_temporary,
             request_.avoided_nodes.contains(name),
             end_lsn_ - own_end_lsn > kMaxSimilarLagBytes,
+            request_.busy_nodes.contains(name),
             classify_load(cluster_, choice.witness.name, base_.stream),
             end_lsn_ - own_end_lsn};
   }

@@ -53,6 +53,8 @@ struct ReconfigurationRequest {
   std::set<std::string> postponed_candidates;
   /// Nodes that failed this stream a short while ago, and are chosen last.
   std::set<std::string> avoided_nodes;
+  /// Replicas whose machines run other promotions. An otherwise equal replica is preferred.
+  std::set<std::string> busy_nodes;
 
   /// Starts with a WitnessChange, which adds the assigned witness, or with may_place what the
   /// stream lacks. If that is impossible and removed_witness is set, a planned change takes a new

@@ -35,7 +35,7 @@ ReadinessMonitor::ReadinessMonitor(const ControlContext& context, const ClusterS
     : context_(context),
       cluster_(cluster),
       options_(options),
-      check_nodes_(context.loop, context.options.driver_factories),
+      check_nodes_(context.nodes, context.loop),
       host_checks_(context.loop, cluster, ReplicaMonitor::kCheckInterval,
                    ReplicaMonitor::kCheckTimeout,
                    std::bind_front(&ReadinessMonitor::handle_host_change, this)),
@@ -43,6 +43,7 @@ ReadinessMonitor::ReadinessMonitor(const ControlContext& context, const ClusterS
           context,   check_nodes_,
           cluster,   host_checks_,
           scheduler, std::bind_front(&ReadinessMonitor::handle_finding_change, this)},
+      adoption_deadline_(get_time() + ReportReadiness::kInterval),
       // Becoming the leader took a write.
       registry_due_time_(get_time() + kRegistryCheckInterval),
       tick_timer_(context.loop.create_timer([this] { handle_tick(); })) {
@@ -60,6 +61,7 @@ void ReadinessMonitor::follow_record(const std::string& stream) {
   const Configuration& active = stored->record.active;
   outdated_hosts_.insert(active.witness.name);
   Stream& state = streams_[stream];
+  state.is_native = active.database == DatabaseKind::kNative;
   if (!stored->record.pending) {
     state.claim_time.reset();
   } else if (!state.claim_time) {
@@ -98,8 +100,13 @@ void ReadinessMonitor::record_host_status(const HostStatus& status) {
     if (witness != &active.witness || report.role != WitnessRole::kServing) continue;
     for (const SlotStatus& slot : report.slots) {
       const auto entry = stream->second.replicas.find(slot.slot.replica);
-      if (entry != stream->second.replicas.end())
-        entry->second.record_connection(slot.is_connected);
+      if (entry == stream->second.replicas.end()) continue;
+      entry->second.record_connection(slot.is_connected);
+      // The full checks of a fleet take longer than the previous leader's findings stay valid.
+      const ReplicaReadiness* finding = find_replica_readiness(report, entry->first);
+      if (finding && report.term == active.term && get_time() < adoption_deadline_) {
+        entry->second.adopt_finding(*finding);
+      }
     }
   }
 }
@@ -147,13 +154,17 @@ void ReadinessMonitor::handle_finding_change(const std::string& stream) {
 void ReadinessMonitor::start_due_rounds() {
   std::vector<ReplicaMonitor*> due_replicas;
   size_t replica_count = 0;
+  size_t first_contact_count = 0;
   const TimePoint now = get_time();
   for (auto& [stream, state] : streams_) {
     replica_count += state.replicas.size();
     // A check would compete with the reconfiguration, whose term voids its result.
     if (state.claim_time || now < state.resume_time) continue;
     for (auto& [name, replica] : state.replicas) {
-      if (replica.get_due_time() <= now) due_replicas.push_back(&replica);
+      if (replica.get_due_time() > now) continue;
+      const bool may_log_in = !state.is_native && !replica.has_started();
+      if (may_log_in && ++first_contact_count > DatabaseDriver::kMaxFirstContactCount) continue;
+      due_replicas.push_back(&replica);
     }
   }
   replica_environment_.scheduler.set_max_count(

@@ -22,6 +22,7 @@ class ReadinessMonitor {
  private:
   struct Stream {
     Term term;
+    bool is_native = false;
     std::map<std::string, ReplicaMonitor> replicas;
     /// The listed witnesses whose last report showed that they cannot be sealed.
     std::set<std::string> stale_witnesses;
@@ -60,6 +61,8 @@ class ReadinessMonitor {
   /// Log hosts with findings that were not sent yet.
   std::set<std::string> outdated_hosts_;
   TimePoint report_due_time_;
+  /// Until then, the findings that the log hosts hold are those of the previous leader.
+  TimePoint adoption_deadline_;
   std::string registry_problem_;
   TimePoint registry_due_time_;
   std::unique_ptr<Timer> tick_timer_;

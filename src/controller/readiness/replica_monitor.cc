@@ -43,6 +43,10 @@ void ReplicaMonitor::expedite_retry() {
   if (checked_finding_ && !checked_finding_->problem.empty()) full_check_time_ = {};
 }
 
+void ReplicaMonitor::adopt_finding(const ReplicaReadiness& finding) {
+  if (!finding_ && finding.problem.empty()) store_finding(finding);
+}
+
 void ReplicaMonitor::record_connection(bool is_connected) {
   if (!std::exchange(is_connected_, is_connected) && is_connected) expedite_retry();
 }

@@ -42,11 +42,14 @@ class ReplicaMonitor {
   const std::string& get_checked_host() const { return checked_host_; }
   /// Returns when the next round is due, or TimePoint::max() while one runs.
   TimePoint get_due_time() const;
+  bool has_started() const { return round_time_ != TimePoint{}; }
   void start_round();
   /// Makes the next round due.
   void expedite_round() { due_time_ = {}; }
   /// Makes a full check due if the last one has failed.
   void expedite_retry();
+  /// Reports a previous leader's `finding` until the first round has ended, if it has no problem.
+  void adopt_finding(const ReplicaReadiness& finding);
   /// Calls expedite_retry if the replica has just connected to its witness.
   void record_connection(bool is_connected);
 

@@ -34,9 +34,10 @@ void ConnectionCache::store_connection(const PqOptions& options,
 
 void ConnectionCache::store_late_connection(const PqOptions& options,
                                             std::unique_ptr<PqConnection> connection,
-                                            std::function<bool()> on_answer) {
+                                            bool may_await_lock, std::function<bool()> on_answer) {
   const auto entry = add_entry(options, std::move(connection), kLateTimeout);
   entry->is_late = true;
+  entry->may_await_lock = may_await_lock;
   auto on_result = [this, entry, address = options.address,
                     on_answer = std::move(on_answer)](const Result<PqResult>& result) {
     wake_waiters(*entry);
@@ -47,9 +48,11 @@ void ConnectionCache::store_late_connection(const PqOptions& options,
   entry->connection->execute(kBarrierStatement, std::move(on_result));
 }
 
-bool ConnectionCache::wait_for_late_answer(const PqOptions& options, Task on_ended) {
+bool ConnectionCache::wait_for_late_answer(const PqOptions& options, bool needs_lock,
+                                           Task on_ended) {
   for (Entry& entry : entries_[options.address]) {
     if (!entry.is_late || entry.parameters != options.parameters) continue;
+    if (entry.may_await_lock && !needs_lock) continue;
     entry.waiters.push_back(std::move(on_ended));
     return true;
   }

@@ -23,11 +23,13 @@ class ConnectionCache {
   std::unique_ptr<PqConnection> take_connection(const PqOptions& options);
   void store_connection(const PqOptions& options, std::unique_ptr<PqConnection> connection);
   /// Calls `on_answer` when the server has answered, and keeps the connection if it returns true.
+  /// `may_await_lock` means that another session's control lock can be the cause of the delay.
   void store_late_connection(const PqOptions& options, std::unique_ptr<PqConnection> connection,
-                             std::function<bool()> on_answer);
+                             bool may_await_lock, std::function<bool()> on_answer);
   /// Calls `on_ended` when a late connection with `options` has answered, failed or expired.
-  /// Returns false, without a callback, if there is none.
-  bool wait_for_late_answer(const PqOptions& options, Task on_ended);
+  /// Returns false, without a callback, if there is none. Unless `needs_lock`, one that may await
+  /// the control lock does not count: a probe would time out behind it, although the node answers.
+  bool wait_for_late_answer(const PqOptions& options, bool needs_lock, Task on_ended);
   void close_connections(const std::string& address);
 
  private:
@@ -36,6 +38,7 @@ class ConnectionCache {
     std::unique_ptr<PqConnection> connection;
     TimePoint expiry_time;
     bool is_late = false;
+    bool may_await_lock = false;
     std::vector<Task> waiters;
   };
 

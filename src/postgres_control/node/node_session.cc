@@ -11,6 +11,13 @@ constexpr Duration kBlockedDuration = std::chrono::seconds(10);
 /// A standby cancels a statement whose snapshot delays replay.
 constexpr std::string_view kRecoveryConflictState = "40001";
 constexpr std::string_view kTooManyConnectionsState = "53300";
+/// Planning is three quarters of the state query's cost, so each connection prepares it.
+constexpr std::string_view kStateStatement = "EXECUTE walwitness_state";
+
+/// It can be repeated, because a failed query may or may not have prepared the statement.
+std::string make_preparation_prefix() {
+  return fmt::format("DEALLOCATE ALL; PREPARE walwitness_state AS{}; ", get_state_query());
+}
 
 }  // namespace
 
@@ -36,7 +43,7 @@ void NodeSession::acquire_connection(const Task& on_acquired) {
   may_reconnect_ = connection_ != nullptr || uses_other_database_;
   if (connection_) return on_acquired();
   const Task retry = guard([this, on_acquired] { acquire_connection(on_acquired); });
-  if (pool_.connections_.wait_for_late_answer(options, retry)) return;
+  if (pool_.connections_.wait_for_late_answer(options, holds_lock_, retry)) return;
   NodeSession*& first = pool_.logins_[{options.address, uses_other_database_}];
   if (first && first->connection_->get_server_parameter("server_version").empty()) {
     return first->login_waiters_.push_back(retry);
@@ -66,7 +73,9 @@ void NodeSession::handle_timeout() {
 
 void NodeSession::run_query(std::string text, std::function<void(const PqResult&)> on_result) {
   if (!connection_) return acquire_connection([=, this] { run_query(text, on_result); });
-  auto on_done = [this, text, on_result = std::move(on_result)](const Result<PqResult>& result) {
+  const bool should_prepare = text.ends_with(kStateStatement) && !connection_->is_prepared();
+  auto on_done = [=, this, on_result = std::move(on_result)](const Result<PqResult>& result) {
+    if (result && should_prepare) connection_->mark_prepared();
     if (std::exchange(may_reconnect_, false) && connection_->has_failed()) {
       // pg_hba.conf may not admit the other database.
       if (std::exchange(uses_other_database_, false)) pool_.blocked_until_.erase(options_.address);
@@ -85,7 +94,8 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
     if (answered_texts_.insert(std::hash<std::string>{}(text)).second) restart_timeout();
     result ? on_result(*result) : fail(result.error());
   };
-  connection_->execute(std::move(text), guard(std::move(on_done)));
+  connection_->execute(should_prepare ? make_preparation_prefix() + text : text,
+                       guard(std::move(on_done)));
 }
 
 void NodeSession::run_statements(Statements statements, Task on_done) {
@@ -112,7 +122,7 @@ void NodeSession::lock_and_read_state(std::function<void(const NodeState&)> on_s
 
 void NodeSession::query_state(const std::string& prefix,
                               std::function<void(const NodeState&)> on_state) {
-  run_query(prefix + std::string(get_state_query()),
+  run_query(prefix + std::string(kStateStatement),
             [this, on_state = std::move(on_state)](const PqResult& result) {
               const Result<NodeState> state = parse_state(result);
               is_node_stopping_ = state && state->is_shutting_down;
@@ -189,10 +199,17 @@ void NodeSession::release() {
       if (is_kept) pool.blocked_until_.erase(address);
       return is_kept;
     };
+    const bool may_await_lock =
+        holds_lock_ && !connection_->get_server_parameter("server_version").empty();
     pool_.connections_.store_late_connection(get_connection_options(), std::move(connection_),
-                                             std::move(on_answer));
+                                             may_await_lock, std::move(on_answer));
   }
   pool_.sessions_.extract(this);
+}
+
+void SessionPool::copy_replay_timeline(const SessionPool& other, const std::string& address) {
+  const auto entry = other.replay_timelines_.find(address);
+  if (entry != other.replay_timelines_.end()) replay_timelines_.insert(*entry);
 }
 
 NodeSession& SessionPool::open_session(PqOptions options, Duration timeout,

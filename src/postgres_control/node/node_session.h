@@ -97,6 +97,8 @@ class SessionPool {
 
   NodeSession& open_session(PqOptions options, Duration timeout,
                             NodeSession::FailureHandler on_failed);
+  /// Takes over which timeline `other` has seen the node at `address` replay, which saves a login.
+  void copy_replay_timeline(const SessionPool& other, const std::string& address);
 
  private:
   friend class NodeSession;

@@ -121,7 +121,8 @@ SELECT is_standby,
   (SELECT string_agg(slot_name || ' ' ||
        CASE wal_status WHEN 'lost' THEN 'lost' ELSE coalesce(restart_lsn, '0/0')::text END, ' ')
      FROM pg_replication_slots WHERE starts_with(slot_name, 'walwitness_')),
-  (SELECT string_agg(coalesce(reply_time, backend_start)::text, ' ' ORDER BY pid)
+  (SELECT string_agg(coalesce((extract(epoch FROM reply_time) * 1000000)::bigint::text,
+       backend_start::text), ' ' ORDER BY pid)
      FROM pg_stat_replication
      WHERE application_name ~ '^walwitness_[0-9]' AND sync_priority > 0),
   current_setting('primary_conninfo'), current_setting('primary_slot_name'),

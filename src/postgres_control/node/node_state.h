@@ -50,6 +50,7 @@ struct NodeState {
   /// max_wal_senders, less those of clients other than walwitness.
   uint64_t available_sender_count = 0;
   /// Changes with each status message from a witness in required_list. Empty without one.
+  /// With one witness that has replied, it is a number of microseconds on that host's clock.
   std::string witness_reply_time;
   /// Can contain a password.
   std::string primary_conninfo;

@@ -9,20 +9,31 @@ namespace {
 
 constexpr std::string_view kIsWorking = "coalesce(wait_event_type, 'IO') = 'IO'";
 
-/// `condition` selects a row of pg_stat_activity. The process can end during the reads, and a
-/// security module can forbid them.
-std::string make_work_query(std::string_view condition) {
+/// `pid_query` selects the process. That can end during the reads, and a security module can forbid
+/// them.
+std::string make_sample_statement(std::string_view pid_query) {
   return fmt::format(
       R"(DO $$ BEGIN PERFORM set_config('walwitness_node.process_sample', (
           SELECT string_agg(pg_read_file('/proc/' || pid || '/' || name), '' ORDER BY index)
-          FROM (SELECT pid FROM pg_stat_activity WHERE {} LIMIT 1) AS process,
+          FROM ({}) AS process (pid),
             unnest('{{{}}}'::text[]) WITH ORDINALITY AS files (name, index)), true);
-        EXCEPTION WHEN OTHERS THEN NULL; END $$;
-      SELECT current_setting('walwitness_node.process_sample', true))",
-      condition, fmt::join(kProcessSampleFiles, ","));
+        EXCEPTION WHEN OTHERS THEN NULL; END $$; )",
+      pid_query, fmt::join(kProcessSampleFiles, ","));
+}
+
+/// `condition` selects a row of pg_stat_activity.
+std::string make_work_query(std::string_view condition) {
+  return fmt::format("{}SELECT {}",
+                     make_sample_statement(fmt::format(
+                         "SELECT pid FROM pg_stat_activity WHERE {} LIMIT 1", condition)),
+                     kSampleExpression);
 }
 
 }  // namespace
+
+std::string make_postmaster_sample_statement() {
+  return make_sample_statement("SELECT split_part(pg_read_file('postmaster.pid'), chr(10), 1)");
+}
 
 std::string make_recovery_work_query(const Configuration& configuration, const NodeState& state) {
   // The term's slot is created with the request to promote. Before it, a standby that lacks log

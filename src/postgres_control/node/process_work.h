@@ -6,6 +6,12 @@
 /// position. Only the server's process itself shows its progress.
 namespace walwitness::postgres {
 
+/// The text for parse_process_sample, later in the query that has taken the sample.
+inline constexpr std::string_view kSampleExpression =
+    "current_setting('walwitness_node.process_sample', true)";
+
+/// Takes a sample of the postmaster. It ends with a semicolon.
+std::string make_postmaster_sample_statement();
 /// For the startup process of a node in recovery, unless that waits for something other than a
 /// disk.
 std::string make_recovery_work_query(const Configuration& configuration, const NodeState& state);

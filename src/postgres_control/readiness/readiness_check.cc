@@ -4,6 +4,7 @@
 #include "controller/database/database_driver.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands/attachment.h"
+#include "postgres_control/node/process_work.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/patroni/patroni.h"
 #include "postgres_control/patroni/patroni_slots.h"
@@ -25,6 +26,7 @@ constexpr Duration kSlotListTimeout = std::chrono::seconds(1);
 /// The share of a failover's time that replay may take.
 constexpr Duration kReplayTimeout = std::chrono::seconds(2);
 constexpr Duration kPollInterval = milliseconds(50);
+constexpr Duration kPostmasterSampleInterval = milliseconds(100);
 /// A promotion ends the readers that block replay, and this much then replays in time.
 constexpr uint64_t kMaxBlockedBytes = 32 * kMiB;
 
@@ -58,8 +60,8 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
 
 }  // namespace
 
-ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool* shared_sessions,
-                               Configuration configuration, Member node,
+ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool& shared_sessions,
+                               bool is_inspection, Configuration configuration, Member node,
                                std::vector<NodeRecord> hosts, Duration timeout,
                                Callback<NodeReadiness> on_done)
     : loop_(loop),
@@ -69,9 +71,10 @@ ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool*
       hosts_(std::move(hosts)),
       timeout_(timeout),
       on_done_(std::move(on_done)),
-      is_inspection_(shared_sessions != nullptr),
+      is_inspection_(is_inspection),
       own_sessions_(loop),
-      sessions_(is_inspection_ ? *shared_sessions : own_sessions_) {
+      sessions_(is_inspection_ ? shared_sessions : own_sessions_) {
+  own_sessions_.copy_replay_timeline(shared_sessions, node_.address);
   open_session();
   if (is_inspection_) {
     session_->read_state([this](const NodeState& state) { handle_state(state); });
@@ -126,11 +129,31 @@ void ReadinessCheck::read_fingerprint(const NodeState& state) {
     // The slot synchronization worker has ended. The postmaster starts it again only when an event
     // wakes it, such as the end of a session, and otherwise sleeps for a minute.
     if (result.get_text(0, 3) == "t") session_->close_at_end();
-    // Whether a promotion keeps the logical slots depends on more than the fingerprint covers.
-    if (result.get_text(0, 1) == "logical") return read_settings();
-    if (result.get_text(0, 2) == "t") refresh_failover_slots(/*should_update_copies=*/false);
-    slot_list_deadline_ = {};
-    run_next_step();
+    review_postmaster(parse_process_sample(result.get_text(0, 4).c_str()), [this, result] {
+      // Whether a promotion keeps the logical slots depends on more than the fingerprint covers.
+      if (result.get_text(0, 1) == "logical") return read_settings();
+      if (result.get_text(0, 2) == "t") refresh_failover_slots(/*should_update_copies=*/false);
+      slot_list_deadline_ = {};
+      run_next_step();
+    });
+  });
+}
+
+/// An open session does not need the postmaster, but a promotion and the witness's login do. One
+/// that neither sleeps in its loop nor starts processes may hang, which the full check's login then
+/// decides.
+void ReadinessCheck::review_postmaster(const ProcessSample& first, const Task& on_done) {
+  if (first.is_idle || first.work_count == 0) return on_done();
+  session_->run_after(kPostmasterSampleInterval, [=, this] {
+    const std::string query =
+        fmt::format("{}SELECT {}", make_postmaster_sample_statement(), kSampleExpression);
+    session_->run_query(query, [=, this](const PqResult& result) {
+      const ProcessSample second = parse_process_sample(result.get_text(0, 0).c_str());
+      if (!second.is_idle && second.fault_count == first.fault_count) {
+        findings_.fingerprint += 1 + second.fault_count;
+      }
+      on_done();
+    });
   });
 }
 

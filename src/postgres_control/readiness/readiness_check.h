@@ -1,5 +1,6 @@
 #pragma once
 
+#include "postgres/process_sample.h"
 #include "postgres_control/node/node_session.h"
 #include "postgres_control/readiness/setting_checks.h"
 #include "protocol/readiness_messages.h"
@@ -13,10 +14,10 @@ namespace walwitness::postgres {
 /// check_nodes checks its settings.
 class ReadinessCheck {
  public:
-  /// It is an inspection if `shared_sessions` is not nullptr. `on_done` may destroy the check.
-  ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool* shared_sessions,
-                 Configuration configuration, Member node, std::vector<NodeRecord> hosts,
-                 Duration timeout, Callback<NodeReadiness> on_done);
+  /// `on_done` may destroy the check.
+  ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool& shared_sessions,
+                 bool is_inspection, Configuration configuration, Member node,
+                 std::vector<NodeRecord> hosts, Duration timeout, Callback<NodeReadiness> on_done);
 
   bool has_unverified_log() const { return standby_state_ && standby_state_->has_unverified_log; }
 
@@ -35,6 +36,7 @@ class ReadinessCheck {
   void open_session();
   void handle_state(const NodeState& state);
   void read_fingerprint(const NodeState& state);
+  void review_postmaster(const ProcessSample& first, const Task& on_done);
   void read_settings();
   void plan_steps(const NodeState& state);
   void plan_tablespace_markers();

@@ -4,6 +4,7 @@
 
 #include "io/socket_address.h"
 #include "postgres/naming.h"
+#include "postgres_control/node/process_work.h"
 #include "postgres_control/node/statements.h"
 
 namespace walwitness::postgres {
@@ -102,7 +103,7 @@ SELECT hashtextextended(concat(current_setting('readiness_check.problem'),
     ARRAY(SELECT setting FROM pg_db_role_setting AS setting ORDER BY setdatabase, setrole)), 0),
   current_setting('wal_level'), current_setting('sync_replication_slots', true) IS NOT NULL,
   current_setting('sync_replication_slots', true) = 'on'
-    AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'slotsync worker'))";
+    AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'slotsync worker'), {1})";
 
 constexpr char kProgramDirectoryExpression[] =
     "(SELECT setting FROM pg_config WHERE name = 'BINDIR')";
@@ -191,8 +192,10 @@ std::string make_fingerprint_query(const Configuration& configuration, const Nod
     lines.push_back(quote_literal(parameters[keyword]));
   }
   return make_script_statement(kFingerprintScript, lines, kFingerprintFile) + ";" +
+         make_postmaster_sample_statement() +
          fmt::format(kFingerprintFormat,
-                     quote_literal(get_setting(configuration, kReplicationUserSetting)));
+                     quote_literal(get_setting(configuration, kReplicationUserSetting)),
+                     kSampleExpression);
 }
 
 }  // namespace walwitness::postgres

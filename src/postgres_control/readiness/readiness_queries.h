@@ -21,8 +21,9 @@ std::string make_file_query(uint64_t segment_bytes);
 /// because it follows the authentication.
 std::string make_login_query(ConnectionParameters parameters, const std::string& absent_stream);
 /// Returns one row, and no problem: a hash of the node's state on which the queries above and the
-/// logins to it depend, its wal_level, and whether it can synchronize slots. The hash also changes
-/// if the node does not reach the log host at `host_address`, unless that is empty.
+/// logins to it depend, its wal_level, whether it can synchronize slots, whether the worker for
+/// that has ended, and a sample of its postmaster. The hash also changes if the node does not reach
+/// the log host at `host_address`, unless that is empty.
 std::string make_fingerprint_query(const Configuration& configuration, const NodeState& state,
                                    const std::string& host_address);
 

@@ -74,7 +74,8 @@ Value list_reply_times(const Server& server) {
   std::string text;
   for (const Session& session : server.sessions) {
     if (!session.is_synchronous()) continue;
-    text += fmt::format("{} ", session.get_reply_time().time_since_epoch().count());
+    text += fmt::format("{}{}", text.empty() ? "" : " ",
+                        session.get_reply_time().time_since_epoch() / std::chrono::microseconds(1));
   }
   return text;
 }

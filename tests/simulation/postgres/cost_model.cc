@@ -19,9 +19,16 @@ constexpr Duration kClientQueryCost = 100us;
 
 /// The server's CPU time, by the first text that occurs in a query.
 constexpr std::pair<std::string_view, Duration> kServerQueryCosts[] = {
-    {"PGSERVICEFILE", 30ms},  {"pg_isready", 10ms},        {"TO PROGRAM", 4ms},
-    {"WITH node AS", 4ms},    {"WITH file_settings", 3ms}, {"pg_catalog.pg_settings", 3ms},
-    {"ALTER SYSTEM", 1500us}, {"IDENTIFY_SYSTEM", 50us},   {"", 300us}};
+    {"PGSERVICEFILE", 30ms},
+    {"pg_isready", 10ms},
+    {"TO PROGRAM", 4ms},
+    {"PREPARE ", 7ms},
+    {"EXECUTE ", 1200us},
+    {"WITH file_settings", 3ms},
+    {"pg_catalog.pg_settings", 3ms},
+    {"ALTER SYSTEM", 1500us},
+    {"IDENTIFY_SYSTEM", 50us},
+    {"", 300us}};
 
 thread_local CostModel* instance = nullptr;
 

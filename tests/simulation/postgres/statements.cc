@@ -36,7 +36,15 @@ constexpr std::string_view kEmptyStatements[] = {"WITH file_settings",
 }  // namespace
 
 void Session::run_statement() {
-  const std::string statement = statements_.front();
+  if (statements_.front().starts_with("PREPARE ") || statements_.front() == "DEALLOCATE ALL") {
+    const size_t offset = statements_.front().find(" AS");
+    prepared_statement_ = offset == std::string::npos ? "" : statements_.front().substr(offset + 3);
+    return finish_statement();
+  }
+  const std::string statement =
+      statements_.front().starts_with("EXECUTE ") ? prepared_statement_ : statements_.front();
+  if (statement.empty())
+    return server_.report.add_violation("unknown_command", "nothing is prepared");
   const auto has = [&](std::string_view part) { return contains_text(statement, part); };
   Recovery* recovery = server_.recovery.get();
   if (statement.starts_with("SHOW ")) {
