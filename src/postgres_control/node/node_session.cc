@@ -37,7 +37,9 @@ void NodeSession::restart_timeout() {
 }
 
 void NodeSession::acquire_connection(const Task& on_acquired) {
-  uses_other_database_ = pool_.blocked_until_[options_.address] > pool_.loop_.get_time();
+  const SessionPool::Blockage blockage = pool_.blockages_[options_.address];
+  const TimePoint now = pool_.loop_.get_time();
+  uses_other_database_ = now < blockage.end_time || (holds_lock_ && now < blockage.lock_end_time);
   const PqOptions options = get_connection_options();
   connection_ = pool_.connections_.take_connection(options);
   may_reconnect_ = connection_ != nullptr || uses_other_database_;
@@ -45,7 +47,9 @@ void NodeSession::acquire_connection(const Task& on_acquired) {
   const Task retry = guard([this, on_acquired] { acquire_connection(on_acquired); });
   if (pool_.connections_.wait_for_late_answer(options, holds_lock_, retry)) return;
   NodeSession*& first = pool_.logins_[{options.address, uses_other_database_}];
-  if (first && first->connection_->get_server_parameter("server_version").empty()) {
+  // The first answer to a session that takes the lock can follow a long wait for it.
+  if (first && (holds_lock_ || !first->holds_lock_) &&
+      first->connection_->get_server_parameter("server_version").empty()) {
     return first->login_waiters_.push_back(retry);
   }
   if (!first) {
@@ -63,9 +67,12 @@ void NodeSession::end_login() {
 
 void NodeSession::handle_timeout() {
   has_timed_out_ = true;
-  if (answered_texts_.empty()) {
-    pool_.blocked_until_[options_.address] =
-        uses_other_database_ ? TimePoint{} : pool_.loop_.get_time() + kBlockedDuration;
+  if (answered_texts_.empty() && uses_other_database_) {
+    pool_.blockages_.erase(options_.address);
+  } else if (answered_texts_.empty()) {
+    SessionPool::Blockage& blockage = pool_.blockages_[options_.address];
+    (holds_lock_ ? blockage.lock_end_time : blockage.end_time) =
+        pool_.loop_.get_time() + kBlockedDuration;
   }
   fail({ErrorCode::kTimeout, fmt::format("PostgreSQL at {} did not finish a request in {}",
                                          options_.address, format_duration(timeout_))});
@@ -78,7 +85,7 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
     if (result && should_prepare) connection_->mark_prepared();
     if (std::exchange(may_reconnect_, false) && connection_->has_failed()) {
       // pg_hba.conf may not admit the other database.
-      if (std::exchange(uses_other_database_, false)) pool_.blocked_until_.erase(options_.address);
+      if (std::exchange(uses_other_database_, false)) pool_.blockages_.erase(options_.address);
       connection_ = open_connection();
       return run_query(text, on_result);
     }
@@ -196,7 +203,7 @@ void NodeSession::release() {
     // Any other statement is canceled by closing its connection.
     if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
     auto on_answer = [&pool = pool_, address = options_.address, is_kept = !uses_other_database_] {
-      if (is_kept) pool.blocked_until_.erase(address);
+      if (is_kept) pool.blockages_.erase(address);
       return is_kept;
     };
     const bool may_await_lock =

@@ -107,8 +107,14 @@ class SessionPool {
   ConnectionCache connections_;
   /// By address: the last timeline that a standby was seen to replay.
   std::map<std::string, std::pair<Incarnation, TimelineId>> replay_timelines_;
-  /// By address: until when sessions avoid the configured database.
-  std::map<std::string, TimePoint> blocked_until_;
+  /// Until when sessions avoid the configured database.
+  struct Blockage {
+    TimePoint end_time;
+    /// Applies only to sessions that take the control lock, which may have caused their timeout.
+    TimePoint lock_end_time;
+  };
+  /// By address.
+  std::map<std::string, Blockage> blockages_;
   /// By address, and whether it uses the other database: a session whose new connection has not
   /// answered yet.
   std::map<std::pair<std::string, bool>, NodeSession*> logins_;
