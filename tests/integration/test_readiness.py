@@ -199,6 +199,17 @@ def test_harmless_changes_and_one_faulty_standby_leave_the_stream_protected(star
     wait_until(lambda: lab.query(WEST_NODE, statement) == ["backup"], "no slot is left behind")
 
 
+def test_every_controller_keeps_a_session_on_each_standby(start_lab):
+    lab = start_lab(lab_type=PostgresLab)
+    query = """SELECT count(*) FROM pg_stat_activity WHERE application_name = 'walwitness_control'
+        AND query = 'EXECUTE walwitness_state' AND state = 'idle'"""
+    # The leader's session ends each inspection with another query.
+    for name in STANDBYS:
+        wait_until(
+            lambda: lab.query(name, query)[0] >= len(CONTROLLERS) - 1, f"{name} has the sessions"
+        )
+
+
 def test_failover_skips_a_preferred_standby_that_is_not_promotable(start_lab):
     lab = start_lab(lab_type=PostgresLab)
     lab.run_walwitness("replica", "set", STREAM, EAST_NODE, "--priority=5")

@@ -123,9 +123,11 @@ def stop_load(machine: Machine, label: str) -> None:
 def verify_commits(machine: Machine, plant_loss: bool) -> None:
     """Looks for every acknowledged row on its stream's primary. --plant-loss hides one row."""
     expected_ids = defaultdict(set)
+    acknowledgement_times = {}
     for path in machine.work_directory.glob("*.acknowledgements"):
         for entry in read_acknowledgements(path):
             expected_ids[entry.stream_index].add(entry.row_id)
+            acknowledgement_times[entry.stream_index, entry.row_id] = entry.time_microseconds / 1e6
     if not expected_ids:
         raise SystemExit("this client has no acknowledged row")
     primary_zones = machine.read_primary_zones()
@@ -158,5 +160,10 @@ def verify_commits(machine: Machine, plant_loss: bool) -> None:
         f"acknowledged_count={sum(map(len, expected_ids.values()))}"
     )
     if missing_count > 0:
+        times = [acknowledgement_times[i, row_id] for i, ids in results.items() for row_id in ids]
+        print(
+            f"affected_stream_count={sum(map(bool, results.values()))} "
+            f"first_time={min(times):.3f} last_time={max(times):.3f}"
+        )
         missing_ids = {index: sorted(ids)[:3] for index, ids in results.items() if ids}
         raise SystemExit(f"acknowledged rows are missing, by stream: {str(missing_ids)[:500]}")

@@ -68,12 +68,21 @@ def parse_group(text: str) -> list[Service]:
     return [Service(role, zone, *entry) for entry in enumerate(addresses.split(","))]
 
 
+def assign_failure_domain(service: Service, domain_count: int) -> Service:
+    if service.zone != "home":
+        return service
+    return dataclasses.replace(service, failure_domain=f"domain-{service.rank % domain_count}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runtime-directory", type=Path, required=True)
     parser.add_argument("--site-directory", type=Path, required=True)
     parser.add_argument("--stream-count", type=int, required=True)
     parser.add_argument("--segment-megabytes", type=int, default=16)
+    parser.add_argument(
+        "--failure-domains", type=int, default=0, help="spreads each role of home over this many"
+    )
     parser.add_argument("--listen-address", help="default: each machine's own address")
     parser.add_argument(
         "groups",
@@ -86,6 +95,8 @@ def main() -> None:
     if not 0 < arguments.stream_count <= Topology.MAX_STREAM_COUNT:
         parser.error(f"--stream-count must be between 1 and {Topology.MAX_STREAM_COUNT}")
     services = [service for group in arguments.groups for service in group]
+    if arguments.failure_domains > 0:
+        services = [assign_failure_domain(s, arguments.failure_domains) for s in services]
     if {service.zone for service in services if service.role == "database"} != set(ZONES):
         parser.error(f"each of {ZONES} needs a database machine")
     os.environ["LD_LIBRARY_PATH"] = str(arguments.runtime_directory / "lib")

@@ -73,8 +73,9 @@ def attach_streams(machine: Machine, label: str, concurrency: int, witnesses: in
     for index in range(machine.topology.stream_count):
         command = ["postgres", "attach", format_stream_name(index), f"--witnesses={witnesses}"]
         for zone in ZONES:
-            address = machine.topology.get_database_address(index, zone)
-            node = f"{Database(index, zone).name}={address}:{get_database_port(index)}@{zone}"
+            service = machine.topology.get_database_service(index, zone)
+            node = f"{Database(index, zone).name}={service.address}:{get_database_port(index)}"
+            node += f"@{zone}/{service.failure_domain}".rstrip("/")
             command += ["--primary" if zone == "home" else "--standby", node]
         commands[index] = [*command, "--admin-user=walwitness_admin"]
     run_commands(machine, label, commands, concurrency)
@@ -88,6 +89,34 @@ def promote_streams(machine: Machine, label: str, concurrency: int, to_zone: str
         if zone != to_zone
     }
     run_commands(machine, label, commands, concurrency)
+
+
+def evacuate_streams(machine: Machine, label: str, flags: str) -> None:
+    """Runs 'walwitness evacuate' once with --flags, and records each stream's lines."""
+    command = ["walwitness", "evacuate", "--log-level=debug", *flags.split()]
+    start_time = time.time()
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    lines = [(time.time(), line.rstrip()) for line in process.stdout or ()]
+    exit_code, end_time = process.wait(), time.time()
+    text = "".join(f"{line_time - start_time:.3f} {line}\n" for line_time, line in lines)
+    (machine.log_directory / f"{label}.output").write_text(text)
+    stream_lines = defaultdict(list)
+    for line_time, line in lines:
+        if match := re.search(r"\bs(\d+)\b", line):
+            stream_lines[int(match[1])].append((line_time, line))
+    records = ({"stream": i, "start_time": start_time, "lines": v} for i, v in stream_lines.items())
+    text = "".join(json.dumps(record) + "\n" for record in records)
+    (machine.log_directory / f"{label}.commands.log").write_text(text)
+    errors = [line for _, line in lines if " error=" in line]
+    loss_count = sum(" loss=" in line and not line.endswith("loss=none") for _, line in lines)
+    print(
+        f"{label}: start_time={start_time:.2f} seconds={end_time - start_time:.2f} "
+        f"error_count={len(errors)} override_count={loss_count}"
+    )
+    times = (line_time - start_time for line_time, line in lines if line.endswith(" serves"))
+    print("completion:", format_quantiles(times))
+    if exit_code != 0:
+        raise SystemExit("\n".join(line[:400] for line in [*errors[:3], lines[-1][1]]))
 
 
 def read_streams() -> tuple[list[JsonObject], JsonObject]:

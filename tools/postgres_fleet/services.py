@@ -53,7 +53,7 @@ def start_etcd(machine: Machine, service: Service) -> None:
 def start_log_host(machine: Machine, service: Service, capacity: str, tmpfs: Path) -> None:
     [identity] = machine.topology.list_identities(service)
     name = identity.split(":")[1]
-    command = ["walwitness", "serve", f"--name={name}", f"--zone={service.zone}"]
+    command = ["walwitness", "serve", f"--name={name}", *service.list_location_flags()]
     for prefix, port in (("--", 7400), ("--postgres-", 7432)):
         command += [f"{prefix}listen={machine.listen_address}:{port}"]
         command += [f"{prefix}advertise={machine.address}:{port}"]
@@ -69,7 +69,7 @@ def start_controller(machine: Machine, cpu_list: str, delay_seconds: float = 0) 
         [identity] = machine.topology.list_identities(service)
         command = ["taskset", "--cpu-list", cpu_list] if cpu_list else []
         command += ["walwitness", "controller", f"--name={identity.split(':')[1]}"]
-        command += [f"--zone={service.zone}"]
+        command += service.list_location_flags()
         machine.start_process("controller", command, machine.get_environment(identity))
 
 

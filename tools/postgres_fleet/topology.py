@@ -15,6 +15,11 @@ class Service:
     rank: int
     """Its index among the services of its role and zone."""
     address: str
+    failure_domain: str = ""
+
+    def list_location_flags(self) -> list[str]:
+        domain_flags = [f"--failure-domain={self.failure_domain}"] if self.failure_domain else []
+        return [f"--zone={self.zone}", *domain_flags]
 
 
 @dataclass(frozen=True)
@@ -56,10 +61,13 @@ class Topology:
         return [s for s in self.services if s.role == role and zone in (None, s.zone)]
 
     def get_database_address(self, stream_index: int, zone: str) -> str:
+        return self.get_database_service(stream_index, zone).address
+
+    def get_database_service(self, stream_index: int, zone: str) -> Service:
         """Spreads the standbys of one home machine over all machines of each other zone."""
         machines = self.list_services("database", zone)
         divisor = 1 if zone == "home" else len(self.list_services("database", "home"))
-        return machines[stream_index // divisor % len(machines)].address
+        return machines[stream_index // divisor % len(machines)]
 
     def list_databases(self, service: Service) -> list[Database]:
         return [

@@ -29,6 +29,11 @@ TEST_F(FleetTest, StaysProtectedWithFewLogins) {
   EXPECT_LE(60 * costs.standby_login_rate, 10);
 }
 
+TEST_F(FleetTest, StaysProtectedWhileANewLeaderRepeatsTheChecks) {
+  fleet_.replace_controller({});
+  EXPECT_EQ(fleet_.measure_steady_costs(20s).unprotected_count, 0);
+}
+
 TEST_F(FleetTest, ReplacesALogHost) {
   EXPECT_EQ(fleet_.lose_log_host(3s).size(), kStreamCount);
 }
