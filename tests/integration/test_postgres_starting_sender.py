@@ -105,6 +105,8 @@ def test_controller_counts_no_starting_sender_as_another_client(start_lab):
         lambda: find_logged_statement(lab.read_log(HOME_NODE), "WITH RECURSIVE node AS"),
         "the state query is logged",
     )
+    # The statement is the text of a PREPARE, which others follow.
+    statement = statement.partition(";")[0]
     address = ("127.0.0.1", lab.get_port(HOME_NODE))
 
     with lab.connect(HOME_NODE, ADMINISTRATIVE) as connection:
