@@ -38,6 +38,9 @@ using SchedulerLimits = std::array<ClassLimits, kWorkClassCount>;
 /// the order of the requests, except that work for a busy machine delays no other.
 class Scheduler {
  public:
+  /// journal/control-plane.md has the reason.
+  static constexpr size_t kMaxPromotionsPerMachine = 40;
+
   /// A request to start, and then the permission to run. Its destruction ends both. It must not
   /// outlive the scheduler.
   class Ticket {

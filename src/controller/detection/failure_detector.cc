@@ -13,17 +13,19 @@ FailureDetector::FailureDetector(const DetectionTimes& times, const Configuratio
       witness_incarnation_(get_leading_witness(configuration).incarnation),
       start_time_(start_time) {}
 
-void FailureDetector::mark_term_new(size_t other_term_count) {
+void FailureDetector::mark_term_new(size_t other_term_count, bool is_machine_answering) {
   if (!has_slow_setup_) return;
-  const Duration timeout =
-      times_.failure_timeout + times_.failure_timeout / 2 * static_cast<int64_t>(other_term_count);
-  first_answer_timeout_ = std::max(first_answer_timeout_, std::min(timeout, times_.setup_timeout));
+  load_allowance_ = std::min(times_.failure_timeout / 2 * static_cast<int64_t>(other_term_count),
+                             times_.failure_timeout * (is_machine_answering ? 15 : 3));
+}
+
+Duration FailureDetector::get_setup_timeout() const {
+  return times_.setup_timeout + (has_primary_connected_ ? Duration{} : load_allowance_.value_or(Duration{}));
 }
 
 /// Without the witness's evidence, one late answer would otherwise depose a new primary.
 Duration FailureDetector::get_probe_timeout() const {
-  const bool is_starting = first_answer_timeout_ > Duration{} && !has_primary_connected_;
-  return is_starting ? times_.failure_timeout : times_.probe_timeout;
+  return load_allowance_ && !has_primary_connected_ ? times_.failure_timeout : times_.probe_timeout;
 }
 
 void FailureDetector::record_report(TimePoint request_time, const StreamStatus* status) {
@@ -156,11 +158,10 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
 /// term counts its silence from the term's start, however long the promotion has taken.
 bool FailureDetector::is_setup_running(TimePoint now) const {
   if (has_primary_connected_) return false;
-  if (probe_->state == PrimaryState::kSilent)
-    return now - probe_->state_time < first_answer_timeout_;
-  // The load of other new terms slows the witness's logins too.
-  const Duration timeout =
-      times_.setup_timeout + std::max(first_answer_timeout_ - times_.failure_timeout, Duration{});
+  if (probe_->state == PrimaryState::kSilent) {
+    return load_allowance_ && now - probe_->state_time < times_.failure_timeout + *load_allowance_;
+  }
+  const Duration timeout = get_setup_timeout();
   return probe_->state == PrimaryState::kServing && report_->state == WitnessState::kServing &&
          !report_->is_primary_stalled &&
          (report_->primary_silence < timeout || now - progress_time_ < timeout);
@@ -214,7 +215,7 @@ Diagnosis FailureDetector::diagnose_running_primary() const {
   if (probe_->state == PrimaryState::kOverloaded) {
     return {.blocking_reason = "the primary has no free connection, and its load would follow it"};
   }
-  if (probe_->request_time - probe_->state_time < times_.setup_timeout) return {};
+  if (probe_->request_time - probe_->state_time < get_setup_timeout()) return {};
   return {.cause = Cause::kPrimaryFailed, .is_inferred = true, .is_primary_running = true};
 }
 

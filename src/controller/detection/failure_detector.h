@@ -60,9 +60,10 @@ class FailureDetector {
                   TimePoint start_time);
 
   /// Tells that the term began at start_time. Until its witness has heard it, a PostgreSQL primary
-  /// then gets failure_timeout to answer, and up to setup_timeout if `other_term_count` other new
-  /// terms load its machine. The highest count of all calls applies.
-  void mark_term_new(size_t other_term_count);
+  /// then gets failure_timeout to answer. Each of the `other_term_count` new terms that load its
+  /// machine adds half of that to every timeout of the setup: up to 15 times failure_timeout, or 3
+  /// times unless another node on that machine has just answered.
+  void mark_term_new(size_t other_term_count, bool is_machine_answering);
   Duration get_probe_timeout() const;
 
   /// `status` is nullptr if the host did not list the stream.
@@ -113,6 +114,7 @@ class FailureDetector {
   };
 
   PrimaryState classify_primary(const Result<DatabaseStatus>& status) const;
+  Duration get_setup_timeout() const;
   bool is_setup_running(TimePoint now) const;
   Diagnosis diagnose_silent_host() const;
   Diagnosis diagnose_serving_witness(TimePoint now) const;
@@ -121,8 +123,8 @@ class FailureDetector {
   DetectionTimes times_;
   Term term_;
   bool has_slow_setup_;
-  /// How long the primary may be silent until its witness has heard it.
-  Duration first_answer_timeout_{};
+  /// nullopt unless the term is new and has a slow setup.
+  std::optional<Duration> load_allowance_;
   Incarnation primary_incarnation_;
   Incarnation witness_incarnation_;
   TimePoint start_time_;

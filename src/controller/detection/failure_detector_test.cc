@@ -85,7 +85,7 @@ TEST_F(FailureDetectorTest, NewPostgresPrimaryMayAnswerLateUntilItsWitnessHasHea
   configuration.database = DatabaseKind::kPostgres;
   const auto begin_term = [&](bool is_connected, size_t other_term_count = 39) {
     detector_ = FailureDetector(DetectionTimes(1s), configuration, now_);
-    detector_.mark_term_new(other_term_count);
+    detector_.mark_term_new(other_term_count, /*is_machine_answering=*/false);
     report_.primary_silence = {};
     report_.is_primary_connected = is_connected;
   };
@@ -99,6 +99,11 @@ TEST_F(FailureDetectorTest, NewPostgresPrimaryMayAnswerLateUntilItsWitnessHasHea
   EXPECT_EQ(detector_.get_probe_timeout(), 1s);
   EXPECT_FALSE(observe_for(800ms).cause);
   EXPECT_EQ(observe_for(600ms).cause, Cause::kPrimaryFailed) << "nothing else loads its machine";
+
+  begin_term(/*is_connected=*/false);
+  detector_.mark_term_new(39, /*is_machine_answering=*/true);
+  EXPECT_FALSE(observe_for(15600ms).cause);
+  EXPECT_EQ(observe_for(1s).cause, Cause::kPrimaryFailed);
 
   begin_term(/*is_connected=*/true);
   EXPECT_EQ(observe_for(1200ms).cause, Cause::kPrimaryFailed);

@@ -100,7 +100,10 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
   if (previous.first == active.term) return;
   if (previous.first != Term{}) setup_deadline_ = get_time() + supervision_.times.setup_timeout;
   restart_observation(stream);
-  if (previous.first != Term{}) supervision_.term_starts.record_start(active, get_time());
+  if (previous.first != Term{}) {
+    supervision_.term_starts.record_start(active, get_time());
+    other_term_count_ = 0;
+  }
   update_setup_load(active);
   retry_backoff_.reset();
   placement_backoff_.restart(get_time());
@@ -108,8 +111,10 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
 }
 
 void StreamSupervisor::update_setup_load(const Configuration& active) {
-  if (get_time() >= setup_deadline_) return;
-  detector_.mark_term_new(supervision_.term_starts.count_other_starts(active, get_time()));
+  if (!other_term_count_) return;
+  TermStarts& starts = supervision_.term_starts;
+  other_term_count_ = std::max(*other_term_count_, starts.count_other_starts(active, get_time()));
+  detector_.mark_term_new(*other_term_count_, starts.is_machine_answering(active.primary, get_time()));
 }
 
 void StreamSupervisor::restart_observation(const StoredStream& stream) {
@@ -125,6 +130,11 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
   follow_record(stream);
   witness_policy_.get_monitor().record_report(stream.record.active, host, request_time, status);
   if (host == leading_witness_.name) detector_.record_report(request_time, status);
+  if (status && status->is_primary_connected &&
+      status->primary_silence < supervision_.times.failure_timeout) {
+    supervision_.term_starts.record_answer(stream.record.active.primary, request_time);
+    if (status->term == stream.record.active.term && host == leading_witness_.name) other_term_count_.reset();
+  }
   asynchrony_tracker_.record_report(stream.record.active, host, status);
   if (reconfiguration_ || request_time < record_time_) return;
   maintenance_.review_report(stream, host, status);
@@ -361,11 +371,14 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
   if (!probe_permit_) return;
   NodeClient& nodes = supervision_.context.nodes;
   const Duration timeout = detector_.get_probe_timeout();
-  auto on_status = [this, request_time = get_time(),
+  auto on_status = [this, request_time = get_time(), primary = active.primary,
                     track_result = asynchrony_tracker_.begin_probe(active)](
                        const Result<DatabaseStatus>& status) {
     probe_permit_.reset();
-    if (status) track_result(*status);
+    if (status) {
+      track_result(*status);
+      supervision_.term_starts.record_answer(primary, get_time());
+    }
     detector_.record_probe(request_time, status);
     request_review_();
   };

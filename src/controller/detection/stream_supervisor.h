@@ -61,6 +61,9 @@ class StreamSupervisor {
   TimePoint record_time_;
   /// Until then the term's primary may still be starting to serve.
   TimePoint setup_deadline_;
+  /// The most other new terms on the primary's machine, from the start of a term that this
+  /// supervisor has seen until the witness has heard the primary.
+  std::optional<size_t> other_term_count_;
   std::pair<Term, uint64_t> configuration_version_;
 
   /// The witness whose reports the detector judges.

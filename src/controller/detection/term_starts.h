@@ -16,7 +16,7 @@ class TermStarts {
 
   void record_start(const Configuration& active, TimePoint now) {
     for (const Member& node : list_database_nodes(active)) {
-      Starts& starts = starts_[std::string(get_machine_name(node.address))];
+      Starts& starts = get_machine(node).starts;
       starts[active.stream] = now;
       remove_expired_starts(starts, now);
     }
@@ -24,22 +24,37 @@ class TermStarts {
 
   /// Returns the number of other streams with a new term and a node on the primary's machine.
   size_t count_other_starts(const Configuration& active, TimePoint now) {
-    Starts& starts = starts_[std::string(get_machine_name(active.primary.address))];
+    Starts& starts = get_machine(active.primary).starts;
     remove_expired_starts(starts, now);
     return starts.size() - starts.count(active.stream);
+  }
+
+  /// Records that `node` has answered the controller or its witness.
+  void record_answer(const Member& node, TimePoint now) { get_machine(node).answer_time = now; }
+  /// Returns true if a node on the machine of `node` has answered within the duration.
+  bool is_machine_answering(const Member& node, TimePoint now) {
+    return now - get_machine(node).answer_time < duration_;
   }
 
  private:
   /// By stream.
   using Starts = std::map<std::string, TimePoint>;
+  struct Machine {
+    Starts starts;
+    TimePoint answer_time;
+  };
+
+  Machine& get_machine(const Member& node) {
+    return machines_[std::string(get_machine_name(node.address))];
+  }
 
   void remove_expired_starts(Starts& starts, TimePoint now) const {
     std::erase_if(starts, [&](const auto& entry) { return now - entry.second > duration_; });
   }
 
   Duration duration_;
-  /// By machine. All loopback addresses have one entry.
-  std::map<std::string, Starts> starts_;
+  /// All loopback addresses have one entry.
+  std::map<std::string, Machine> machines_;
 };
 
 }  // namespace walwitness

@@ -88,7 +88,7 @@ class EvacuateCommand final : public Command {
   SchedulerLimits make_limits() const {
     const auto make_limit = [this](size_t default_count) {
       const size_t count = request_.concurrency == 0 ? default_count : request_.concurrency;
-      return ClassLimits{.total = {0, count}, .per_machine = {0, count}};
+      return ClassLimits{.total = {0, count}, .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}};
     };
     SchedulerLimits limits;
     limits[static_cast<size_t>(WorkClass::kFailover)] = make_limit(kFailoverConcurrency);
@@ -144,11 +144,20 @@ class EvacuateCommand final : public Command {
     std::ranges::sort(queue);
     for (const auto& [work_class, name] : queue) {
       Stream& stream = streams_.at(name);
-      stream.ticket =
-          scheduler_.request_ticket(work_class, {}, [this, &stream] { start_stream(stream); });
+      stream.ticket = scheduler_.request_ticket_for_any(work_class, list_target_addresses(name), [this, &stream] { start_stream(stream); });
       if (stream.ticket->is_granted()) start_stream(stream);
     }
     close_stream();
+  }
+
+  std::vector<std::string> list_target_addresses(const std::string& name) const {
+    const StoredStream* stored = cluster_.find_stream(name);
+    if (!stored) return {};
+    std::vector<std::string> addresses;
+    for (const Member& replica : stored->record.active.replicas) {
+      if (scope_->is_target(replica.name)) addresses.push_back(replica.address);
+    }
+    return addresses;
   }
 
   void start_stream(Stream& stream) {
@@ -156,7 +165,7 @@ class EvacuateCommand final : public Command {
         get_operable_stream(cluster_, context_.nodes, stream.result.stream);
     if (!stored) return end_stream(stream, make_error(stored.error()));
     const Configuration& active = stored->record.active;
-    const Result<ReconfigurationRequest> request = plan_stream(active, stream.result);
+    const Result<ReconfigurationRequest> request = plan_stream(active, stream);
     if (!request) return end_stream(stream, make_error(request.error()));
     if (request_.is_dry_run) return end_stream(stream, {});
     if (request->policy.allow_data_loss && has_survey_expired()) {
@@ -175,11 +184,15 @@ class EvacuateCommand final : public Command {
     return context_.loop.get_time() - survey_time_ > kSurveyValidity;
   }
 
-  /// Stores the predicted members and loss in `result`, if the survey has probed the stream's
+  /// Stores the predicted members and loss in stream.result, if the survey has probed the stream's
   /// nodes.
   Result<ReconfigurationRequest> plan_stream(const Configuration& active,
-                                             StreamEvacuation& result) {
+                                             Stream& stream) {
+    StreamEvacuation& result = stream.result;
     ASSIGN_OR_RETURN(ReconfigurationRequest request, scope_->make_request(active));
+    for (const Member& replica : active.replicas) {
+      if (stream.ticket->should_avoid(replica.address)) request.busy_nodes.insert(replica.name);
+    }
     const StatusSnapshot snapshot = survey_->build_snapshot(active);
     for (const auto& [name, host] : cluster_.get_hosts()) {
       if (unreachable_nodes_.contains(name)) request.unreachable_nodes.insert(name);

@@ -14,9 +14,12 @@ constexpr std::string_view kTooManyConnectionsState = "53300";
 /// Planning is three quarters of the state query's cost, so each connection prepares it.
 constexpr std::string_view kStateStatement = "EXECUTE walwitness_state";
 
-/// It can be repeated, because a failed query may or may not have prepared the statement.
-std::string make_preparation_prefix() {
-  return fmt::format("DEALLOCATE ALL; PREPARE walwitness_state AS{}; ", get_state_query());
+/// `text` ends with kStateStatement. The result can be repeated, because a failed query may or may
+/// not have prepared the statement.
+std::string insert_preparation(std::string_view text) {
+  text.remove_suffix(kStateStatement.size());
+  return fmt::format("{}DEALLOCATE ALL; PREPARE walwitness_state AS{}; {}", text, get_state_query(),
+                     kStateStatement);
 }
 
 }  // namespace
@@ -101,8 +104,7 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
     if (answered_texts_.insert(std::hash<std::string>{}(text)).second) restart_timeout();
     result ? on_result(*result) : fail(result.error());
   };
-  connection_->execute(should_prepare ? make_preparation_prefix() + text : text,
-                       guard(std::move(on_done)));
+  connection_->execute(should_prepare ? insert_preparation(text) : text, guard(std::move(on_done)));
 }
 
 void NodeSession::run_statements(Statements statements, Task on_done) {
