@@ -19,7 +19,8 @@ namespace {
 /// In the order of WorkClass. journal/control-plane.md has the reasons.
 SchedulerLimits make_scheduler_limits(size_t max_reconfiguration_count) {
   const size_t min_count = std::min<size_t>(2, max_reconfiguration_count);
-  return {{{.total = {0, max_reconfiguration_count}, .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}},
+  return {{{.total = {0, max_reconfiguration_count},
+            .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}},
            {.total = {min_count, max_reconfiguration_count}, .per_machine = {2, 32}},
            // Planned moves copy log.
            {.total = {2, 8}, .per_machine = {2, 8}},

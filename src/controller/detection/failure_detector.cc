@@ -20,7 +20,8 @@ void FailureDetector::mark_term_new(size_t other_term_count, bool is_machine_ans
 }
 
 Duration FailureDetector::get_setup_timeout() const {
-  return times_.setup_timeout + (has_primary_connected_ ? Duration{} : load_allowance_.value_or(Duration{}));
+  return times_.setup_timeout +
+         (has_primary_connected_ ? Duration{} : load_allowance_.value_or(Duration{}));
 }
 
 /// Without the witness's evidence, one late answer would otherwise depose a new primary.

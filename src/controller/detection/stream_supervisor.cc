@@ -114,7 +114,8 @@ void StreamSupervisor::update_setup_load(const Configuration& active) {
   if (!other_term_count_) return;
   TermStarts& starts = supervision_.term_starts;
   other_term_count_ = std::max(*other_term_count_, starts.count_other_starts(active, get_time()));
-  detector_.mark_term_new(*other_term_count_, starts.is_machine_answering(active.primary, get_time()));
+  detector_.mark_term_new(*other_term_count_,
+                          starts.is_machine_answering(active.primary, get_time()));
 }
 
 void StreamSupervisor::restart_observation(const StoredStream& stream) {
@@ -133,7 +134,8 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
   if (status && status->is_primary_connected &&
       status->primary_silence < supervision_.times.failure_timeout) {
     supervision_.term_starts.record_answer(stream.record.active.primary, request_time);
-    if (status->term == stream.record.active.term && host == leading_witness_.name) other_term_count_.reset();
+    if (status->term == stream.record.active.term && host == leading_witness_.name)
+      other_term_count_.reset();
   }
   asynchrony_tracker_.record_report(stream.record.active, host, status);
   if (reconfiguration_ || request_time < record_time_) return;

@@ -88,7 +88,8 @@ class EvacuateCommand final : public Command {
   SchedulerLimits make_limits() const {
     const auto make_limit = [this](size_t default_count) {
       const size_t count = request_.concurrency == 0 ? default_count : request_.concurrency;
-      return ClassLimits{.total = {0, count}, .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}};
+      return ClassLimits{.total = {0, count},
+                         .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}};
     };
     SchedulerLimits limits;
     limits[static_cast<size_t>(WorkClass::kFailover)] = make_limit(kFailoverConcurrency);
@@ -144,7 +145,8 @@ class EvacuateCommand final : public Command {
     std::ranges::sort(queue);
     for (const auto& [work_class, name] : queue) {
       Stream& stream = streams_.at(name);
-      stream.ticket = scheduler_.request_ticket_for_any(work_class, list_target_addresses(name), [this, &stream] { start_stream(stream); });
+      stream.ticket = scheduler_.request_ticket_for_any(work_class, list_target_addresses(name),
+                                                        [this, &stream] { start_stream(stream); });
       if (stream.ticket->is_granted()) start_stream(stream);
     }
     close_stream();
@@ -186,8 +188,7 @@ class EvacuateCommand final : public Command {
 
   /// Stores the predicted members and loss in stream.result, if the survey has probed the stream's
   /// nodes.
-  Result<ReconfigurationRequest> plan_stream(const Configuration& active,
-                                             Stream& stream) {
+  Result<ReconfigurationRequest> plan_stream(const Configuration& active, Stream& stream) {
     StreamEvacuation& result = stream.result;
     ASSIGN_OR_RETURN(ReconfigurationRequest request, scope_->make_request(active));
     for (const Member& replica : active.replicas) {
