@@ -26,6 +26,7 @@ ACTIONS: dict[str, tuple[Callable[..., None], dict[str, object]]] = {
     "attach": (operations.attach_streams, {"label": str, "concurrency": 64, "witnesses": 1}),
     "promote": (operations.promote_streams, {"label": str, "concurrency": 64, "to_zone": str}),
     "evacuate": (operations.evacuate_streams, {"label": str, "flags": str}),
+    "discard-lost-commits": (services.discard_lost_commits, {}),
     "wait": (operations.wait_until_healthy, {"timeout_seconds": 60.0}),
     "record-status": (operations.record_status, {"seconds": 60.0}),
     "load": (clients.run_load, {"label": str, "rate": 4000.0, "seconds": 30.0}),

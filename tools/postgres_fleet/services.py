@@ -1,14 +1,16 @@
 """Starts and stops the services of one machine."""
 
+import os
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from databases import signal_database
 from machine import Machine
-from topology import Service, format_stream_name, get_agent_port
+from topology import Database, Service, format_stream_name, get_agent_port
 
 
 def prepare_machine(machine: Machine) -> None:
@@ -73,6 +75,14 @@ def start_controller(machine: Machine, cpu_list: str, delay_seconds: float = 0) 
         machine.start_process("controller", command, machine.get_environment(identity))
 
 
+def get_agent_environment(machine: Machine, database: Database) -> dict[str, str]:
+    return machine.get_environment(database.identity) | {
+        "PGUSER": "walwitness_admin",
+        "PGDATABASE": "postgres",
+        "PGSSLCRL": f"{machine.key_directory}/ca.crl",
+    }
+
+
 def start_services(machine: Machine, capacity: str, tmpfs_directory: Path, cpu_list: str) -> None:
     """Starts the log host, the controller and the agents. The home controller leads."""
     for service in machine.list_services("log_host"):
@@ -86,12 +96,34 @@ def start_services(machine: Machine, capacity: str, tmpfs_directory: Path, cpu_l
             f"--bin-directory={machine.postgres_directory}",
             f"--data-directory={machine.get_data_directory(database)}",
         ]
-        environment = machine.get_environment(database.identity) | {
-            "PGUSER": "walwitness_admin",
-            "PGDATABASE": "postgres",
-            "PGSSLCRL": f"{machine.key_directory}/ca.crl",
-        }
+        environment = get_agent_environment(machine, database)
         machine.start_process(f"agent-{database.name}", command, environment, "postgres")
+
+
+def discard_lost_commits(machine: Machine) -> None:
+    """Rejoins this machine's nodes whose agents refuse that because of dropped commits."""
+
+    def is_refused(database: Database) -> bool:
+        lines = (machine.log_directory / f"agent-{database.name}.log").read_text().splitlines()
+        return any("--discard-lost-commits" in line for line in lines[-2:])
+
+    def run_rejoin(database: Database) -> subprocess.CompletedProcess[str]:
+        stream = format_stream_name(database.stream_index)
+        command = ["walwitness", "postgres", "rejoin", stream, database.name, "--no-start"]
+        command += ["--discard-lost-commits", f"--bin-directory={machine.postgres_directory}"]
+        command += [f"--data-directory={machine.get_data_directory(database)}"]
+        environment = dict(os.environ) | get_agent_environment(machine, database)
+        return subprocess.run(
+            command, env=environment, user="postgres", cwd="/", capture_output=True, text=True
+        )
+
+    with ThreadPoolExecutor(8) as executor:
+        results = list(executor.map(run_rejoin, filter(is_refused, machine.list_databases())))
+    errors = [result.stderr[-400:] for result in results if result.returncode != 0]
+    if results:
+        print(f"node_count={len(results)} error_count={len(errors)}")
+    if errors:
+        raise SystemExit(errors[0])
 
 
 def signal_services(machine: Machine, signal_name: str, only: str) -> None:
