@@ -198,3 +198,10 @@ All 6,200,500 acknowledged inserts were on the surviving primaries, which was ch
 
 The standbys' machines were the limit, with both their CPUs and their disks nearly saturated. With 80 clusters, one pair of those machines has the same load as in the
 fleet. Which of the two remains the limit once the witness stops its repeated logins, and where do a log host's loss and an attach spend their time?
+
+## The second run of 400
+
+### Question
+
+Do 400 clusters meet the targets with the changes above, with `evacuate` for the switchovers, and with failure domains? Does the drill of a domain's loss, a site's
+loss, its return and the failback pass with every acknowledged insert checked? The machines are those of the first run.

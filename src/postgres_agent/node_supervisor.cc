@@ -65,7 +65,11 @@ void NodeSupervisor::review_node() {
 }
 
 void NodeSupervisor::observe_and_repair() {
-  if (is_rejoin_running(directory_)) return set_progress("an operator's rejoin is running");
+  if (is_rejoin_running(directory_)) {
+    // Otherwise the node would stay stopped for up to 5 minutes after 'rejoin --no-start'.
+    backoff_.reset();
+    return set_progress("an operator's rejoin is running");
+  }
   if (const Status status = blocked_standby_.restore_signal_file(); !status) {
     return set_progress(status.error().message);
   }
