@@ -42,8 +42,8 @@ Status print_evacuations(const std::vector<StreamEvacuation>& evacuations, bool 
   }
   if (failure_count == 0) return {};
   return make_error(ErrorCode::kUnavailable,
-                    "{} of {} streams {} not evacuated; standard output lists the causes",
-                    failure_count, evacuations.size(), is_dry_run ? "would be" : "are");
+                    "{} of {} streams {} evacuated; standard output lists the causes",
+                    failure_count, evacuations.size(), is_dry_run ? "cannot be" : "are not");
 }
 
 void add_evacuate_command(CLI::App& program) {

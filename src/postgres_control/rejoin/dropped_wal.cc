@@ -18,11 +18,12 @@ bool is_zero(std::string_view bytes) {
   return bytes.find_first_not_of('\0') == std::string_view::npos;
 }
 
-/// Returns true if no WAL was written to `page`: it is new, or from a recycled segment.
+/// Returns true if no WAL was written to `page`: it is new, or has an older page. A recycled
+/// segment has those, and a promotion fills the rest of its first segment with copies of one.
 bool is_unused_page(const ClusterMetadata& node, std::string_view page, Lsn page_lsn) {
   const Lsn stored_lsn = load_unaligned<PageHeader>(page.data()).page_lsn;
-  return is_zero(page) || (stored_lsn != Lsn{} && stored_lsn < page_lsn &&
-                           (page_lsn - stored_lsn) % node.segment_bytes == 0);
+  return is_zero(page) ||
+         (stored_lsn != Lsn{} && stored_lsn < page_lsn && stored_lsn.value % node.page_bytes == 0);
 }
 
 /// Returns true if `bytes`, which are at `lsn`, may hold a record whose predecessor begins at or

@@ -115,6 +115,16 @@ TEST_F(DroppedWalTest, AcceptsARecordThatWasNeverCompleteAndARecycledSegment) {
   EXPECT_TRUE(has_no_loss());
 }
 
+TEST_F(DroppedWalTest, AcceptsTheCopiesOfAPageThatAPromotionLeaves) {
+  builder_.add_record(10000);
+  builder_.add_record(100);
+  write_segments([](std::string& log) {
+    log.resize(16384);
+    log += log.substr(0, 8192) + log.substr(0, 8192);
+  });
+  EXPECT_TRUE(has_no_loss());
+}
+
 TEST_F(DroppedWalTest, AcceptsOldBytesAfterTheEndOnlyOnAStandby) {
   write_segments([](std::string& log) { log += "the rest of a recycled page"; });
   EXPECT_FALSE(has_no_loss());
