@@ -95,19 +95,6 @@ TEST_F(FairnessTest, OverloadedLanesShareOneGroupOfBoundedSize) {
   EXPECT_LE(group_bytes, 3 * options.max_batch_bytes);
 }
 
-TEST_F(FairnessTest, LogThatArrivesDuringASlowWriteIsInTheNextGroup) {
-  start();
-  for (const uint64_t id : {1, 2}) append_durably(id, 1500);
-  delay_write(1, 1500, 10 * kWriteLatency);
-  for (int index = 0; index < 8; ++index) {
-    append(2, 1500);
-    world.run_for(kWriteLatency);
-  }
-  ASSERT_TRUE(flush(1));
-  world.run_for(kWriteLatency * 3 / 2);
-  EXPECT_EQ(get_flushed_bytes(2), 9 * 1500);
-}
-
 TEST_F(FairnessTest, ServesTenThousandLogs) {
   start();
   for (uint64_t id = 0; id < 10'000; ++id) append(id, 1500);

@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kLazyDelay = std::chrono::milliseconds(50);
 /// This much log is staged without waiting for the deadline. Less would add too much padding.
 constexpr uint64_t kEarlyBatchBytes = 64 * kKiB;
-/// Bounds the padding if the duration of a group is not known yet, or is very short.
-constexpr Duration kMinStagingInterval = std::chrono::microseconds(100);
 /// Early batches leave a quiet log this part of the lane's share of a group.
 constexpr uint64_t kDeadlineBatchDivisor = 4;
 /// The active lanes share this many times max_batch_bytes per group, so that an overload lengthens
@@ -105,7 +103,7 @@ void Lane::update() {
   if (!progress) return;
   if (std::exchange(group_number_, progress->group_count + 1) != progress->group_count + 1) {
     group_bytes_ = 0;
-    next_deadline_.reset();
+    is_deadline_handled_ = false;
     max_group_bytes_ = context_->limits.max_batch_bytes * kGroupBatchCount /
                        std::max<uint64_t>(progress->active_lane_count, kGroupBatchCount);
   }
@@ -114,7 +112,8 @@ void Lane::update() {
     const TimePoint now = loop_.get_time();
     queue_time_ = queue_time_.value_or(now);
     // A lane without logs cannot be woken.
-    if (!progress->staging_deadline || !deadline_timer_ || is_staging_due(*progress, now)) {
+    if (!progress->staging_deadline || !deadline_timer_ ||
+        is_staging_due(*progress->staging_deadline, now)) {
       stage_batches(now);
     }
   }
@@ -122,18 +121,14 @@ void Lane::update() {
   acknowledge_batches();
 }
 
-/// The deadline repeats, so that the log which arrives during a slow write is in the next group.
-bool Lane::is_staging_due(const Sequencer::Progress& progress, TimePoint now) {
-  const TimePoint deadline = next_deadline_.value_or(*progress.staging_deadline);
+bool Lane::is_staging_due(TimePoint deadline, TimePoint now) {
   if (deadline == TimePoint::max()) return false;
-  const bool has_share_left = group_bytes_ < max_group_bytes_;
   if (now < deadline) {
     deadline_timer_->start(deadline - now);
-  } else if (has_share_left || !next_deadline_) {
-    next_deadline_ = now + std::max(progress.staging_interval, kMinStagingInterval);
+  } else if (!std::exchange(is_deadline_handled_, true)) {
     return true;
   }
-  return new_bytes_ >= kEarlyBatchBytes && has_share_left;
+  return new_bytes_ >= kEarlyBatchBytes && group_bytes_ < max_group_bytes_;
 }
 
 /// Acknowledgements are cumulative, so each log gets only its last.
@@ -162,7 +157,6 @@ void Lane::stage_batches(TimePoint now) {
     staged_classes.set(static_cast<size_t>(retention));
     stage_batch(retention, max_bytes, now);
   }
-  if (deadline_timer_ && !has_due_mutations()) deadline_timer_->cancel();
   new_bytes_ = 0;
   queue_time_.reset();
 }

@@ -70,7 +70,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void handle_lazy_timeout();
   bool has_due_mutations();
   void update();
-  bool is_staging_due(const Sequencer::Progress& progress, TimePoint now);
+  bool is_staging_due(TimePoint deadline, TimePoint now);
   void acknowledge_batches();
   /// Stages a batch per retention class.
   void stage_batches(TimePoint now);
@@ -84,12 +84,12 @@ class Lane : public std::enable_shared_from_this<Lane> {
   Batch batch_;
   std::deque<PendingAcknowledgement> pending_acknowledgements_;
   uint64_t durable_sequence_ = 0;
-  /// The group for which batches are staged, what this lane has and may have in it, and its next
-  /// deadline once the first was handled.
+  /// The group for which batches are staged, what this lane has and may have in it, and whether its
+  /// deadline was handled.
   uint64_t group_number_ = 0;
   uint64_t group_bytes_ = 0;
   uint64_t max_group_bytes_ = 0;
-  std::optional<TimePoint> next_deadline_;
+  bool is_deadline_handled_ = false;
   /// The log bytes that were queued since staging_time_, and when the first reason to write was.
   uint64_t new_bytes_ = 0;
   std::optional<TimePoint> queue_time_;

@@ -43,9 +43,9 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
                     .active_lane_count = active_lane_count_};
   if (queue_.is_writing()) {
     lanes_[lane_index].is_waiting |= has_mutations;
-    progress.staging_interval = group_duration_ * kStagingDeadlinePercent / 100;
     progress.staging_deadline =
-        lanes_.size() == 1 ? TimePoint::max() : group_start_time_ + progress.staging_interval;
+        lanes_.size() == 1 ? TimePoint::max()
+                           : group_start_time_ + group_duration_ * kStagingDeadlinePercent / 100;
   }
   return progress;
 }

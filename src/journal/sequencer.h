@@ -22,8 +22,6 @@ class Sequencer {
     /// Set while a group is written: the time shortly before its expected end. A lane that has
     /// the device to itself has the maximum, and stages when the group has ended.
     std::optional<TimePoint> staging_deadline;
-    /// The time from one deadline to the next, while a group takes longer than expected.
-    Duration staging_interval{};
     /// The lanes that had batches in the last durable group, or after it.
     size_t active_lane_count = 0;
   };
