@@ -65,7 +65,7 @@ Result<Limits> derive_limits(const JournalOptions& options) {
   }
   limits.max_batch_bytes = align_down(std::min(options.max_batch_bytes, limits.segment_bytes / 4));
   limits.min_share_bytes = limits.max_batch_bytes / 16;
-  limits.index_part_bytes = align_up(limits.max_batch_bytes / 32);
+  limits.index_part_bytes = align_up(limits.max_batch_bytes / 8);
   limits.spare_segment_count =
       std::clamp(std::min(options.spare_bytes / limits.segment_bytes, segment_count / 4),
                  kAppendThresholdCount + 1, kMaxSpareSegmentCount);

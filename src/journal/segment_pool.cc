@@ -97,7 +97,9 @@ void SegmentPool::publish_supply() {
     successor_count_ = heads.count_successors();
     extra_head_count_ = heads.count_extra_heads();
     has_next_segment_ = !heads.list_next_segments().empty();
-    return heads.take_retired_segments(context_.catalog.journal.batch_sequence);
+    auto segment_ids = heads.take_retired_segments(context_.catalog.journal.batch_sequence);
+    has_retired_segment_ = heads.has_retired_segment();
+    return segment_ids;
   });
   for (const SegmentId segment_id : retired_ids) close_segment(segment_id);
 }
@@ -403,8 +405,10 @@ bool SegmentPool::has_recyclable_segment() const {
 }
 
 bool SegmentPool::needs_checkpoint() const {
-  // Waiting for the index lets one record cover the close and the next successor.
-  if (closing_count_ > 0 && successor_count_ > 0) return false;
+  // Waiting for the index lets one record cover the close and the next successor. Further heads
+  // need their successors sooner, or their batches go to head 0.
+  const bool is_closing = closing_count_ > 0 || (has_retired_segment_ && extra_head_count_ == 0);
+  if (is_closing && successor_count_ > 0) return false;
   return has_unrecorded_change_ || !unrecorded_closed_ids_.empty() || can_name_successor() ||
          (free_segment_ids_.size() <= 1 && has_recyclable_segment());
 }

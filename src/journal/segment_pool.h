@@ -119,6 +119,8 @@ class SegmentPool {
   /// The state of the heads at the last publish_supply.
   size_t successor_count_ = 0;
   size_t extra_head_count_ = 0;
+  /// A full segment waits for its last batches.
+  bool has_retired_segment_ = false;
   /// Changed by the checkpoint in progress.
   std::vector<SegmentId> freed_segment_ids_;
   std::vector<SegmentId> named_successor_ids_;

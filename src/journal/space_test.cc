@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "journal/journal_testing.h"
+#include "journal/manifest.h"
 
 namespace walwitness::journal {
 namespace {
@@ -53,6 +55,33 @@ TEST_F(SpaceTest, DoesNotCompactASegmentWhileItsLogsAreReleasedOneByOne) {
     return (get_log(id).get_positions().flush_lsn.value + id * kUnitBytes / 40) % kUnitBytes;
   });
   EXPECT_EQ(journal->get_statistics().compacted_bytes, 0);
+}
+
+// Each further durable write delays a group.
+TEST_F(SpaceTest, WritesOneManifestRecordPerSegment) {
+  options.capacity_bytes = 64 * kMiB;
+  options.segment_bytes = kMiB;
+  get_disk().options.latency = {1ms, 1ms};
+  start();
+  world.run_for(3s);
+  const auto get_record_count = [&] {
+    const std::string content = get_disk().read_file(Manifest::get_path(options.directory, 0));
+    uint64_t sequence = 0;
+    for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
+      const auto header = load_unaligned<ManifestHeader>(&content[offset]);
+      if (header.magic == ManifestHeader::kMagic) sequence = std::max(sequence, header.sequence);
+    }
+    return sequence;
+  };
+  const uint64_t old_record_count = get_record_count();
+  for (int index = 0; index < 2700; ++index) {
+    append(index % 3, 8000);
+    release_all(index % 3);
+    world.run_for(300us);
+  }
+  const double segment_count = journal->get_statistics().batch_bytes.get_sum() / kMiB;
+  EXPECT_GE(segment_count, 20);
+  EXPECT_LE(get_record_count() - old_record_count, segment_count + 3);
 }
 
 TEST_F(SpaceTest, ReusesFewSegmentsAfterABacklog) {
