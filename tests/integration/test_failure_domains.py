@@ -36,6 +36,8 @@ def test_every_stream_survives_the_destruction_of_a_domain(
     lab = start_lab("--streams=4", f"--witnesses={witness_count}", *DOMAIN_FLAGS)
     streams = [f"stream-{index}" for index in range(4)]
     workloads = [start_workload(lab, stream) for stream in streams]
+    if "host-home-0" not in list_witnesses(lab.get_stream("stream-1")):
+        lab.retry_walwitness("move", "stream-1", "--to=host-home-0")
     entries = [wait_for_protection(lab, stream) for stream in streams]
     lost_nodes = list_domain_nodes(lab, LOST_DOMAIN)
     assert {lab.nodes[name]["kind"] for name in lost_nodes} == {

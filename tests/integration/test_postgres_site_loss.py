@@ -74,9 +74,9 @@ def wait_for_standby(lab, name):
 
 def test_only_a_node_with_dropped_commits_needs_an_operator(start_lab, server_directory):
     settings = "--max_prepared_transactions=1 --autovacuum=off"
-    lab = start_lab(
-        "--streams=3", "--agents", f"--database-flags={settings}", lab_type=PostgresLab
-    )
+    # The lab cannot stop the whole site at once, and no failover may begin in between.
+    flags = ("--streams=3", "--agents", "--no-auto-failover", f"--database-flags={settings}")
+    lab = start_lab(*flags, lab_type=PostgresLab)
     lab.expected_dead_nodes.update(name for name, node in lab.nodes.items() if node["stream"])
     for stream in STREAMS:
         lab.query(f"{stream}-home", "CREATE TABLE kept AS SELECT 1", options="")
