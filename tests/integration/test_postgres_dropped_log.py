@@ -101,6 +101,8 @@ def test_standby_is_stopped_although_the_term_starts_above_its_dropped_log(start
         run_rejoin(lab, EAST_NODE)
     lab.run_lab("start", EAST_NODE)
     lab.wait_until_stopped(EAST_NODE)
+    with pytest.raises(CommandError, match="may hold the only copy.*can have overwritten its WAL"):
+        run_rejoin(lab, EAST_NODE)
     assert "base backup" in run_rejoin(lab, EAST_NODE, "--discard-lost-commits")
     lab.start_nodes(EAST_NODE)
     lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])

@@ -277,8 +277,19 @@ class Rejoin {
       return DroppedWal{.start_lsn = kMaxLsn,
                         .problem = "its files do not show where it has left the stream's history"};
     }
-    return read_dropped_wal(directory_.get_path() / "pg_wal", data, start_lsn,
-                            {max_record_count, read_lock_file(directory_.get_path()).has_value()});
+    const DroppedWalLimits limits{max_record_count,
+                                  read_lock_file(directory_.get_path()).has_value()};
+    ASSIGN_OR_RETURN(DroppedWal wal,
+                     read_dropped_wal(directory_.get_path() / "pg_wal", data, start_lsn, limits));
+    // A WAL receiver rewrites its segment from the start, and no timeline tells the two logs apart.
+    if (data.was_standby &&
+        start_lsn < find_timeline_divergence(data.metadata, primary_.metadata)) {
+      wal.problem =
+          "the standby can have overwritten its WAL with the stream's, which has the same timeline "
+          "after " +
+          format_lsn(start_lsn);
+    }
+    return wal;
   }
 
   /// Returns false if the node left the stream's history on a timeline that lost no commit.
