@@ -53,5 +53,6 @@ so the end needs a proof: it lies above the last checkpoint, the rest of its pag
 | A record that runs into an unwritten page was never complete | Flipping each byte near the end: a damaged length makes a commit look like that, or lets another record cover it. Such a record now must be no commit, and must cover no link to itself |
 | A page with an older address is recycled | The same test: one flipped bit of the address. The first such page now must have no link to the last record |
 | An unused page is zero, or has the same offset in an older segment | The lab, where none of 24 nodes rejoined after a failback and a loss. A promotion fills the rest of the new timeline's first segment with copies of one page |
+| A standby's WAL is what it had at the override | A check from outside. After an override that keeps the primary and its timeline, a reconnecting standby overwrites its segment, and the list named the wrong commits. Such a standby's WAL now counts as unreadable |
 
 `pg_waldump` would list the transactions too, but its exit status does not tell the end of the WAL from damage either, and its text changes between versions.

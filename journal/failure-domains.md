@@ -25,8 +25,12 @@ move the stream out again.
 ## Checks
 
 `walwitness-simulator --failure-domains` adds evacuations to the faults, and then destroys a domain with its disks, chosen without regard to the witnesses.
-No operator helps until every stream commits. Seeds 1 to 300 had 254 such losses and no violation. The mutant `domain_placement`, whose controller ignores
-the domains, fails at seed 4. The simulator's PostgreSQL model has no domains; `test_failure_domains.py` covers PostgreSQL with recorded clients.
+No operator helps until every stream commits. With `--two-witnesses`, seeds 601 to 1,800 had 971 such losses and no violation. The mutant `domain_placement`, whose controller ignores
+the domains, fails at seed 7. The simulator's PostgreSQL model has no domains; `test_failure_domains.py` covers PostgreSQL with recorded clients.
 
 That test first expected every stream to be protected after the loss, and failed rightly: with one of three etcd members gone, a new primary that shares its
 domain with a second member is not protected.
+
+Three of the first 1,500 seeds with two witnesses failed on expectations of the simulator that ignored the domains. In two, the only surviving replica shared the
+primary's domain, so commits waited at the cap, as they do for a replica on the primary's machine. In one, the only other log host of the zone was in the primary's
+domain, and a mirror in another zone could not keep up.

@@ -1,6 +1,7 @@
 #include "tests/simulation/domain_loss.h"
 
 #include <algorithm>
+#include <set>
 
 namespace walwitness::simulation {
 
@@ -27,9 +28,11 @@ std::string draw_survivable_domain(Cluster& cluster) {
   for (const Stream* stream : streams) {
     const std::vector<Node*> members = cluster.list_members(*stream);
     std::erase_if(domains, [&](const std::string& domain) {
-      const size_t lost_count = std::ranges::count(members, domain, &Node::failure_domain);
-      // The opt-out of require_replica waives the second copy.
-      return lost_count > 0 && (!stream->require_replica || members.size() - lost_count < 2);
+      std::set<std::string> member_domains;
+      for (const Node* member : members) member_domains.insert(member->failure_domain);
+      // A replica in its primary's domain is not usable, and without require_replica none is kept.
+      return member_domains.contains(domain) &&
+             (!stream->require_replica || member_domains.size() < 3);
     });
   }
   return domains.empty() ? "" : cluster.get_world().get_random().draw_element(domains);

@@ -6,8 +6,8 @@ namespace walwitness::simulation {
 
 bool has_witness_in_primary_domain(Cluster& cluster);
 
-/// Returns a failure domain outside of which each of its streams has a successor and a replica for
-/// that, or an empty string. Prefers the domains of primaries, and ignores where the witnesses are.
+/// Returns a failure domain outside of which each of its streams has database nodes in two more,
+///  or an empty string. Prefers the domains of primaries, and ignores where the witnesses are.
 std::string draw_survivable_domain(Cluster& cluster);
 
 /// Destroys every machine of a failure domain at once, with its disk.

@@ -186,7 +186,12 @@ class Simulation {
       const Configuration& active = stream.record.active;
       const Node& primary = *cluster_.find_node(active.primary.name);
       const auto is_local_mirror = [&](const Node* host) {
-        return host->zone_index == primary.zone_index && host->get_name() != active.witness.name;
+        const bool is_colocated =
+            !host->failure_domain.empty() &&
+            (host->failure_domain == primary.failure_domain ||
+             host->failure_domain == cluster_.find_node(active.witness.name)->failure_domain);
+        return host->zone_index == primary.zone_index && host->get_name() != active.witness.name &&
+               !is_colocated;
       };
       if (!primary.get_database() ||
           std::ranges::any_of(cluster_.list_nodes(NodeType::kWitness), is_local_mirror)) {
