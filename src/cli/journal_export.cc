@@ -32,13 +32,6 @@ bool is_prefix_of(const OfflineStream& stream, const OfflineStream& orphan) {
          stream.get_end_lsn() <= orphan.get_fork_lsn();
 }
 
-Status create_empty_directory(FileSystem& file_system, const std::string& path) {
-  RETURN_IF_ERROR(file_system.create_directories(path));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
-  if (names.empty()) return {};
-  return make_error(ErrorCode::kAlreadyExists, "the output directory {} is not empty", path);
-}
-
 Status write_log_file(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
                       const std::string& directory) {
   const std::string path = directory + "/log.bin";
@@ -199,6 +192,13 @@ Status export_log(SystemLoop& loop, const OfflineStream& local_log, const Export
 }
 
 }  // namespace
+
+Status create_empty_directory(FileSystem& file_system, const std::string& path) {
+  RETURN_IF_ERROR(file_system.create_directories(path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kAlreadyExists, "the output directory {} is not empty", path);
+}
 
 Status export_stream(SystemLoop& loop, OfflineJournal& journal, const ExportRequest& request) {
   ASSIGN_OR_RETURN(std::vector<OfflineStream> copies, list_offline_streams(journal));

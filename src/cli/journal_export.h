@@ -17,6 +17,9 @@ struct ExportRequest {
   ObjectStore* store = nullptr;
 };
 
+/// Fails if the directory has entries.
+Status create_empty_directory(FileSystem& file_system, const std::string& path);
+
 /// Writes a stream's log and then manifest.json, durably. If part of the log is unreadable, keeps
 /// the log before it, writes no manifest and fails. If the log may be short or outdated, or
 /// its start is in an object store that is not given, writes everything else and fails.

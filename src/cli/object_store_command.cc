@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/blocking_request.h"
 #include "cli/commands.h"
+#include "cli/object_store_export.h"
 #include "cli/object_store_options.h"
 #include "object_store/object_key.h"
 #include "object_store/store_marker.h"
@@ -158,11 +159,33 @@ Status run_check(const CheckOptions& options) {
   return {};
 }
 
+void add_export_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "export", "Copy the log that one term has in the store to files, without a journal");
+  const auto request = std::make_shared<TermExportRequest>();
+  const auto store_options = std::make_shared<ObjectStoreOptions>();
+  add_object_store_options(command, *store_options, "Store with the log")->required();
+  command.add_option("--stream", request->stream, "Stream to export")->required();
+  command.add_option("--term", request->term, "Term that wrote the log")->required();
+  command.add_option("--output-directory", request->output_directory, "New or empty directory")
+      ->required();
+  command.add_option_function<uint64_t>(
+      "--start-lsn", [request](uint64_t lsn) { request->start_lsn = Lsn{lsn}; },
+      "First byte to export, in decimal (default: the start of the first object)");
+  set_action(command, [request, store_options]() -> Status {
+    ASSIGN_OR_RETURN(const auto loop, create_system_loop());
+    ASSIGN_OR_RETURN(const auto store, open_optional_store(*store_options));
+    return export_term(*loop, *store, *request);
+  });
+}
+
 }  // namespace
 
 void add_object_store_command(CLI::App& program) {
-  CLI::App& group = *program.add_subcommand("object-store", "Test an object store");
+  CLI::App& group =
+      *program.add_subcommand("object-store", "Test an object store, or export log from it");
   group.require_subcommand(1);
+  add_export_command(group);
   CLI::App& command = *group.add_subcommand(
       "check", "Write, read, list and remove temporary objects, with a log host's client");
   const auto options = std::make_shared<CheckOptions>();

@@ -67,15 +67,14 @@ class DirectoryStore final : public BlockingStore {
 
   Status put_object(RequestMonitor& monitor, const std::string& key,
                     const std::vector<Bytes>& parts, PutMode mode) override {
-    RETURN_IF_ERROR(check_mounted(key));
-    Status status = write_object(monitor, key, parts, mode);
-    for (int attempt_count = 1; attempt_count < kMaxPutAttemptCount && !status &&
-                                status.error().code == ErrorCode::kNotFound;
-         ++attempt_count) {
-      status = write_object(monitor, key, parts, mode);
+    for (int attempt_count = 1;; ++attempt_count) {
+      RETURN_IF_ERROR(check_mounted(key));
+      const Status status = write_object(monitor, key, parts, mode);
+      // After an unmount during the write, the object is below the mount point.
+      if (status) return check_mounted(key);
+      if (status.error().code != ErrorCode::kNotFound || attempt_count == kMaxPutAttemptCount)
+        return make_error(convert_path_error(status.error()));
     }
-    if (!status) return make_error(convert_path_error(status.error()));
-    return {};
   }
 
   Result<Bytes> get_object(RequestMonitor& monitor, const std::string& key) override {

@@ -290,11 +290,16 @@ HostSummary summarize_host(const HostState& state, const Result<HostStatus>& sta
 }
 
 std::string describe_orphan(const OrphanStatus& orphan) {
+  const std::string command =
+      orphan.is_offloaded ? fmt::format("object-store export --stream {} --term {} --start-lsn {}",
+                                        orphan.stream, orphan.term, orphan.start_lsn)
+                          : "journal export";
   return fmt::format(
       "stream {0} has orphaned log: {1} keeps {2} of term {3} that an override dropped, which can "
-      "hold acknowledged commits; save it with 'journal export', then run 'stream "
+      "hold acknowledged commits; save it with '{4}', then run 'stream "
       "discard-orphaned {0}'",
-      orphan.stream, orphan.host, format_size(orphan.end_lsn - orphan.start_lsn), orphan.term);
+      orphan.stream, orphan.is_offloaded ? "the object store" : orphan.host,
+      format_size(orphan.end_lsn - orphan.start_lsn), orphan.term, command);
 }
 
 }  // namespace walwitness

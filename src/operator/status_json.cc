@@ -57,7 +57,8 @@ Json convert_orphans(const std::vector<OrphanStatus>& orphans) {
                      {"log_host", orphan.host},
                      {"term", orphan.term.value},
                      {"start_lsn", orphan.start_lsn.value},
-                     {"end_lsn", orphan.end_lsn.value}});
+                     {"end_lsn", orphan.end_lsn.value},
+                     {"is_offloaded", orphan.is_offloaded}});
   }
   return array;
 }

@@ -29,6 +29,14 @@ Status copy_log(File& file, Lsn begin_lsn, Lsn end_lsn, const BlockingLogRead& r
 
 }  // namespace
 
+Status write_log_file(FileSystem& file_system, const std::string& path, uint64_t file_bytes,
+                      Lsn begin_lsn, Lsn end_lsn, const BlockingLogRead& read_log) {
+  return write_named_file(file_system, path, [&](File& file) -> Status {
+    RETURN_IF_ERROR(file.allocate(file_bytes));
+    return copy_log(file, begin_lsn, end_lsn, read_log);
+  });
+}
+
 Result<Lsn> write_wal_files(FileSystem& file_system, const std::string& directory,
                             const ClusterMetadata& metadata, Lsn begin_lsn, Lsn end_lsn,
                             const BlockingLogRead& read_log) {
@@ -54,11 +62,8 @@ Result<Lsn> write_wal_files(FileSystem& file_system, const std::string& director
     const Lsn data_end_lsn = std::min(lsn + segment_bytes, end_lsn);
     const std::string name =
         get_segment_file_name(get_timeline_before(data_end_lsn), lsn, segment_bytes);
-    RETURN_IF_ERROR(write_named_file(file_system, fmt::format("{}/{}", directory, name),
-                                     [&](File& file) -> Status {
-                                       RETURN_IF_ERROR(file.allocate(segment_bytes));
-                                       return copy_log(file, lsn, data_end_lsn, read_log);
-                                     }));
+    RETURN_IF_ERROR(write_log_file(file_system, fmt::format("{}/{}", directory, name),
+                                   segment_bytes, lsn, data_end_lsn, read_log));
   }
   RETURN_IF_ERROR(file_system.sync_directory(directory));
   return first_lsn;

@@ -116,7 +116,9 @@ struct OrphanStatus {
   Term term;
   Lsn start_lsn;
   Lsn end_lsn;
-  WALWITNESS_FIELDS(stream, host, term, start_lsn, end_lsn)
+  /// The log is in the host's object store, and `term` is the one that wrote it.
+  bool is_offloaded = false;
+  WALWITNESS_FIELDS(stream, host, term, start_lsn, end_lsn, is_offloaded)
 };
 
 inline uint64_t sum_orphaned_bytes(const std::vector<OrphanStatus>& orphans) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/offload_state.h"
 #include "registry/schema.h"
 
@@ -26,6 +28,14 @@ struct OffloadRecord {
 inline bool is_record_of_stream(const OffloadRecord& record, const Configuration& configuration) {
   return record.system_id == configuration.system_id && !configuration.history.empty() &&
          configuration.history.front().term <= record.term && record.term <= configuration.term;
+}
+
+/// Returns the floor for `configuration`, of whose stream `record` must be. An override can start
+/// a later term below the record's floor, which says nothing about that term's log.
+inline Lsn get_recorded_floor(const OffloadRecord& record, const Configuration& configuration) {
+  const History& history = configuration.history;
+  const auto next = std::ranges::upper_bound(history, record.term, {}, &Timeline::term);
+  return next == history.end() ? record.floor_lsn : std::min(record.floor_lsn, next->start_lsn);
 }
 
 }  // namespace walwitness

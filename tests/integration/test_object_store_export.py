@@ -1,5 +1,6 @@
 """`walwitness journal export` for log that is in an object store."""
 
+import contextlib
 import filecmp
 import os
 import re
@@ -129,6 +130,40 @@ def test_export_reads_offloaded_log_that_an_override_has_dropped(start_lab, tmp_
         offset = log.index(value, offset)
 
 
+def export_term(flag, directory, term, *flags):
+    flags = (f"--stream={STREAM}", f"--term={term}", f"--output-directory={directory}", *flags)
+    return run_program("walwitness", "object-store", "export", flag, *flags)
+
+
+def test_status_names_the_export_of_orphaned_objects_whose_host_is_destroyed(start_lab, tmp_path):
+    (tmp_path / "store").mkdir()
+    flag = f"--object-store={tmp_path.as_uri()}/store"
+    lab = start_lab("--region-rtt=4ms", flag)
+    lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
+    etcdctl = ["etcdctl", f"--endpoints={lab.etcd_url}", "get", f"/walwitness/offload/{STREAM}"]
+    wait_until(lambda: subprocess.run(etcdctl, capture_output=True).stdout, "the record exists")
+    with lab.pause_nodes(*CONTROLLERS):
+        for name in (EAST_NODE, WEST_NODE):
+            lab.run_lab("partition", LOG_HOST, name)
+        values = commit_backlog(lab)
+        lab.kill_nodes(LOG_HOST, HOME_NODE, wipe=True)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    (orphan,) = lab.wait_for_stream("log is orphaned", lambda entry: entry["orphans"])["orphans"]
+    term, start_lsn = orphan["term"], orphan["start_lsn"]
+    command = f"object-store export --stream {STREAM} --term {term} --start-lsn {start_lsn}"
+    assert command in lab.run_walwitness("status")
+
+    # An upload that was running at the loss can have left a gap after the recorded 64 MiB.
+    with contextlib.suppress(CommandError):
+        export_term(flag, tmp_path / "export", term, f"--start-lsn={start_lsn}")
+    log, offset = (tmp_path / "export/log.bin").read_bytes(), 0
+    assert len(log) >= 15 * MIB
+    for value in values[: len(log) // len(values[0]) - 1]:
+        offset = log.index(value, offset)
+    with pytest.raises(CommandError, match="has no object of term 999999"):
+        export_term(flag, tmp_path / "other", 999999)
+
+
 def test_export_of_offloaded_wal_equals_the_primarys(start_lab, tmp_path):
     (tmp_path / "store").mkdir()
     flag = f"--object-store={tmp_path.as_uri()}/store"
@@ -145,3 +180,13 @@ def test_export_of_offloaded_wal_equals_the_primarys(start_lab, tmp_path):
     assert len(complete_paths) >= 4
     for path in complete_paths:
         assert filecmp.cmp(path, lab.get_data_directory(HOME_NODE) / "pg_wal" / path.name, False)
+
+    objects = sorted(tmp_path.glob(f"store/v1/*/{STREAM}/*/*/[0-9]*"))
+    term = int(objects[-1].parent.name, 16)
+    objects[-2].unlink()
+    with pytest.raises(CommandError, match=f"the rest with --start-lsn {int(objects[-1].name[:16], 16)}"):
+        export_term(flag, tmp_path / "term", term)
+    paths = sorted((tmp_path / "term").glob("0" * 7 + "?" * 17))
+    assert paths
+    for path in paths:
+        assert filecmp.cmp(path, tmp_path / "export" / path.name, False)

@@ -56,7 +56,7 @@ void OffloadRecorder::review_stream(const StoredStream& stream, const StreamStat
     state.next_write_time = now + interval_ / kRetriesPerInterval;
     return;
   }
-  const Lsn stored_floor_lsn = stored ? stored->floor_lsn : Lsn{};
+  const Lsn stored_floor_lsn = stored ? get_recorded_floor(*stored, active) : Lsn{};
   OffloadRecord record{
       .system_id = active.system_id,
       .term = active.term,

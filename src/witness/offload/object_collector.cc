@@ -97,8 +97,8 @@ void ObjectCollector::judge_objects(const std::vector<ObjectId>& objects) {
     const ObjectVerdict verdict = judge_object(id, *state.stream_record, *state.offload_record);
     if (verdict.is_needed) state.earliest_time += kDelayPerNeededObject;
     if (verdict.orphaned_lsn && id.term > state.discarded_term) {
-      const OrphanStatus first{id.stream, witness_name_, id.term, *verdict.orphaned_lsn,
-                               id.end_lsn};
+      const OrphanStatus first{id.stream,  witness_name_,        id.term, *verdict.orphaned_lsn,
+                               id.end_lsn, /*is_offloaded=*/true};
       OrphanStatus& orphan = state.orphans.try_emplace(id.term, first).first->second;
       orphan.start_lsn = std::min(orphan.start_lsn, first.start_lsn);
       orphan.end_lsn = std::max(orphan.end_lsn, first.end_lsn);

@@ -9,7 +9,8 @@ ObjectVerdict judge_object(const ObjectId& id, const StreamRecord& stream,
                            const OffloadRecord& offload) {
   const Configuration& active = stream.active;
   if (id.term > (stream.is_deleted ? stream.claimed_term : active.term)) return {.is_needed = true};
-  Lsn floor_lsn = is_record_of_stream(offload, active) ? offload.floor_lsn : Lsn{};
+  Lsn floor_lsn =
+      is_record_of_stream(offload, active) ? get_recorded_floor(offload, active) : Lsn{};
   if (stream.is_deleted) floor_lsn = kMaxLsn;
   const bool may_be_dropped = get_override_term(active) > id.term;
   const bool is_same_system = id.system_id == active.system_id;

@@ -163,6 +163,19 @@ TEST_F(OffloadHandoverTest, AnyHostDeletesTheObjectsOfADeletedStream) {
   wait_until([&] { return count_objects() == 0; });
 }
 
+TEST_F(OffloadHandoverTest, OffloadsAfterAnOverrideBelowTheFloor) {
+  publish_offload_record(stream_, {kSystemId, Term{1}, Lsn{kGiB}});
+  commit_steadily(1);
+  set_override_term(stream_.configuration, Term{2});
+  replace_destroyed_host(Lsn{});
+  writer_ = open_writer(stream_);
+  commit_steadily(kMiB);
+  EXPECT_GT(count_objects(), 10);
+  world_.run_for(successor_.options.stream.object_sweep_interval + 1s);
+  release_database_log();
+  expect_whole_log(stream_, *open_reader(stream_, "west"));
+}
+
 TEST_F(OffloadHandoverTest, KeepsWhatAnOverrideDropsUntilItIsDiscarded) {
   offload_backlog(kMiB);
   const Lsn stored_lsn{count_objects() * kObjectBytes};
@@ -185,6 +198,7 @@ TEST_F(OffloadHandoverTest, KeepsWhatAnOverrideDropsUntilItIsDiscarded) {
   ASSERT_EQ(orphans.size(), 1);
   EXPECT_EQ(orphans[0].start_lsn, fork_lsn);
   EXPECT_EQ(orphans[0].end_lsn, stored_lsn);
+  EXPECT_TRUE(orphans[0].is_offloaded);
 
   EXPECT_EQ(get_value(call(successor_, DiscardOrphanedLog{"ledger"})).byte_count,
             stored_lsn - fork_lsn);

@@ -90,7 +90,7 @@ void OffloadedLog::add_runs(const OffloadState& state, Lsn end_lsn) {
 void OffloadedLog::adopt_record(Lsn end_lsn) {
   const OffloadRecord* record = find_record();
   if (!record) return;
-  raise_floor(record->floor_lsn);
+  raise_floor(get_recorded_floor(*record, metadata_.configuration));
   add_runs(record->offload, end_lsn);
 }
 

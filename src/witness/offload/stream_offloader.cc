@@ -57,7 +57,8 @@ void StreamOffloader::review_uploads(const StreamLimits& limits) {
   cell_index_ = context_.get_commit_lsn().value / context_.shard.options.object_bytes;
   may_upload_ = !context_.is_mirror() && !context_.is_frozen() && check_upload_permission();
   if (!may_upload_) return uploader_.cancel_uploads();
-  offloaded_.raise_floor(offloaded_.find_record()->floor_lsn);
+  offloaded_.raise_floor(
+      get_recorded_floor(*offloaded_.find_record(), context_.metadata.configuration));
   uploader_.review_uploads();
   if (is_lagging(limits, 1)) uploader_.start_uploads();
 }
