@@ -184,7 +184,8 @@ def test_export_of_offloaded_wal_equals_the_primarys(start_lab, tmp_path):
     objects = sorted(tmp_path.glob(f"store/v1/*/{STREAM}/*/*/[0-9]*"))
     term = int(objects[-1].parent.name, 16)
     objects[-2].unlink()
-    with pytest.raises(CommandError, match=f"the rest with --start-lsn {int(objects[-1].name[:16], 16)}"):
+    next_lsn = int(objects[-1].name[:16], 16)
+    with pytest.raises(CommandError, match=f"the rest with --start-lsn {next_lsn}"):
         export_term(flag, tmp_path / "term", term)
     paths = sorted((tmp_path / "term").glob("0" * 7 + "?" * 17))
     assert paths

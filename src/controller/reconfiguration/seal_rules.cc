@@ -36,6 +36,15 @@ CommitEvidence find_commit_evidence(const Configuration& base, const SealRespons
   return evidence;
 }
 
+/// Offloaded log is committed too, but its end is no record boundary.
+CommitEvidence add_offload_evidence(CommitEvidence evidence, const Configuration& base,
+                                    const StatusSnapshot& snapshot) {
+  if (!snapshot.offload_record || snapshot.offload_record->offload.runs.empty()) return evidence;
+  const OffloadedRun& run = snapshot.offload_record->offload.runs.back();
+  if (run.term != base.term || run.end_lsn <= evidence.lsn) return evidence;
+  return {run.end_lsn, fmt::format("the object store has committed log up to lsn={}", run.end_lsn)};
+}
+
 /// A witness that is stale although it has the configured incarnation has a failed device.
 bool has_unusable_device(const Member& witness, const StreamStatus& status) {
   return status.role == WitnessRole::kStale && status.incarnation == witness.incarnation;
@@ -301,8 +310,8 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
   // A replica keeps log above the limit only if the primary that wrote it stays.
   const Lsn replica_lsn = next_primary.name == base.primary.name ? evidence.lsn : Lsn{};
   evidence.lsn = std::min(evidence.lsn, find_commit_limit(base, responses));
-  const Status completeness =
-      check_completeness(base, responses, snapshot, evidence, policy.trust_disk);
+  const Status completeness = check_completeness(
+      base, responses, snapshot, add_offload_evidence(evidence, base, snapshot), policy.trust_disk);
   if (!policy.allow_data_loss) RETURN_IF_ERROR(completeness);
   SealOutcome outcome;
   if (!completeness) outcome.data_loss = completeness.error().message;

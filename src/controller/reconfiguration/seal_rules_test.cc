@@ -35,6 +35,17 @@ TEST_F(SealRulesTest, PrimaryWithItsIncarnationSuffices) {
   EXPECT_EQ(decide().value().end_lsn, Lsn{600});
 }
 
+TEST_F(SealRulesTest, OffloadedLogShowsThatBothDisksAreOld) {
+  probe_replicas();
+  seal_witness(make_seal_response(500, kRestarted));
+  seal_primary(make_seal_response(500, kRestarted));
+  snapshot_.offload_record = {.offload = {7, {{base_.term, Lsn{100}, Lsn{500}, Lsn{500}}}}};
+  EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+  snapshot_.offload_record->offload.runs[0].end_lsn = Lsn{501};
+  EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kDataLoss, "object store"));
+  EXPECT_EQ(decide({.allow_data_loss = true}).value().end_lsn, Lsn{500});
+}
+
 TEST_F(SealRulesTest, RestartedPrimaryKeepsTheLongerLog) {
   seal_witness(make_seal_response(500));
   seal_primary(make_seal_response(600, kRestarted));

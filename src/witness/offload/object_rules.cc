@@ -1,6 +1,7 @@
 #include "witness/offload/object_rules.h"
 
 #include "protocol/override_term.h"
+#include "witness/offload/object_history.h"
 #include "witness/offload/run_list.h"
 
 namespace walwitness {
@@ -20,10 +21,15 @@ ObjectVerdict judge_object(const ObjectId& id, const StreamRecord& stream,
     return {.orphaned_lsn = may_be_dropped ? std::optional(id.begin_lsn) : std::nullopt};
   }
   const Lsn timeline_end_lsn =
-      is_same_system ? find_timeline_end(active.history, id.term).value_or(Lsn{}) : Lsn{};
+      is_same_system ? find_timeline_end(get_object_history(active), id.term).value_or(Lsn{})
+                     : Lsn{};
   const Lsn live_end_lsn = std::clamp(timeline_end_lsn, id.begin_lsn, id.end_lsn);
   ObjectVerdict verdict{.is_needed = live_end_lsn > std::max(id.begin_lsn, floor_lsn)};
-  if (live_end_lsn < id.end_lsn && may_be_dropped) verdict.orphaned_lsn = live_end_lsn;
+  // Without an override, old disks of all members can have lost that log unnoticed.
+  const bool is_same_stream =
+      is_same_system && !active.history.empty() && active.history.front().term <= id.term;
+  if (live_end_lsn < id.end_lsn && (may_be_dropped || is_same_stream))
+    verdict.orphaned_lsn = live_end_lsn;
   return verdict;
 }
 

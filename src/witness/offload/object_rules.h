@@ -8,7 +8,7 @@ namespace walwitness {
 struct ObjectVerdict {
   /// The stream, or a later one that the registry does not show, may read the object.
   bool is_needed = false;
-  /// The object's log from here on was dropped by an override, and can be the only copy of
+  /// The object's log from here on is not in the stream's history, and can be the only copy of
   /// acknowledged commits. nullopt if there is none.
   std::optional<Lsn> orphaned_lsn;
 };

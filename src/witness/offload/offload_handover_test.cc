@@ -1,3 +1,4 @@
+#include "protocol/data_loss_list.h"
 #include "protocol/override_term.h"
 #include "witness/offload/offload_testing.h"
 
@@ -174,6 +175,35 @@ TEST_F(OffloadHandoverTest, OffloadsAfterAnOverrideBelowTheFloor) {
   world_.run_for(successor_.options.stream.object_sweep_interval + 1s);
   release_database_log();
   expect_whole_log(stream_, *open_reader(stream_, "west"));
+}
+
+class OldPrimaryDiskTest : public OffloadHandoverTest {
+ protected:
+  /// Continues the stream with a primary whose log differs from the objects' above `fork_lsn`.
+  void continue_from_old_disk(Lsn fork_lsn, size_t replaced_bytes) {
+    stream_.log.resize(fork_lsn.value);
+    stream_.add_records(replaced_bytes, 500);
+    replace_destroyed_host(Lsn{});
+    writer_ = open_writer(stream_);
+    commit_steadily(kMiB);
+    expect_whole_log(stream_, *open_reader(stream_, "west"));
+    poll_until([&] { return !get_host_status(successor_).orphans.empty(); });
+  }
+};
+
+TEST_F(OldPrimaryDiskTest, UsesNoObjectOfLogThatAnOverrideReplaces) {
+  offload_backlog(kMiB);
+  publish_offload_record(stream_, host_);
+  set_override_term(stream_.configuration, Term{2});
+  set_data_losses(stream_.configuration, {{Term{2}, Lsn{300'000}, Lsn{500'000}}});
+  continue_from_old_disk(Lsn{300'000}, 200'000);
+  EXPECT_EQ(get_host_status(successor_).orphans.front().start_lsn, Lsn{300'000});
+}
+
+TEST_F(OldPrimaryDiskTest, UsesNoObjectThatContinuesBeyondItsTermWithoutAnOverride) {
+  offload_backlog(kMiB);
+  publish_offload_record(stream_, host_);
+  continue_from_old_disk(Lsn{300'000}, 1000);
 }
 
 TEST_F(OffloadHandoverTest, KeepsWhatAnOverrideDropsUntilItIsDiscarded) {

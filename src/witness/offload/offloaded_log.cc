@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "protocol/override_term.h"
+#include "witness/offload/object_history.h"
 
 namespace walwitness {
 namespace {
@@ -80,11 +82,34 @@ bool OffloadedLog::is_recorded_owner(std::string_view witness_name) const {
 
 void OffloadedLog::add_runs(const OffloadState& state, Lsn end_lsn) {
   if (state.runs.empty() || state.store_id != context_.host.store_id || !check_store()) return;
-  OffloadedRuns runs = merge_runs(
-      {}, clip_runs(state.runs, metadata_.configuration.history, grid_bytes_), grid_bytes_);
-  truncate_runs(runs, end_lsn, grid_bytes_);
+  const Configuration& configuration = metadata_.configuration;
+  const History history = get_object_history(configuration);
+  OffloadedRuns runs;
+  for (const OffloadedRun& run : state.runs) {
+    const Lsn timeline_end_lsn = find_timeline_end(history, run.term).value_or(Lsn{});
+    Lsn valid_lsn = std::min(timeline_end_lsn, end_lsn);
+    // Only an override records where the log that it drops begins. Otherwise an object that
+    // continues beyond the log shows an old disk, and its start can be on another branch too.
+    if (valid_lsn < run.stored_end_lsn &&
+        (end_lsn < timeline_end_lsn || get_override_term(configuration) <= run.term))
+      valid_lsn = Lsn{valid_lsn.value - valid_lsn.value % grid_bytes_};
+    OffloadedRuns part = {run};
+    truncate_runs(part, valid_lsn, grid_bytes_);
+    runs.insert(runs.end(), part.begin(), part.end());
+  }
+  runs = merge_runs({}, runs, grid_bytes_);
   drop_runs_below(runs, lost_end_lsn_, grid_bytes_);
   store_runs(runs);
+}
+
+void OffloadedLog::drop_replaced_log() {
+  if (state_.runs.empty()) return;
+  const History history = get_object_history(metadata_.configuration);
+  const OffloadedRuns runs = clip_runs(state_.runs, history, grid_bytes_);
+  if (runs == state_.runs) return;
+  reader_.cancel_reads();
+  state_.runs = runs;
+  store_.save();
 }
 
 void OffloadedLog::adopt_record(Lsn end_lsn) {

@@ -40,6 +40,8 @@ class OffloadedLog {
   /// Adds the runs of `state` that are in this host's store and the stream's history, up to
   /// `end_lsn`. Does nothing if that would exceed OffloadState::kMaxRunCount.
   void add_runs(const OffloadState& state, Lsn end_lsn = kMaxLsn);
+  /// Drops what the stream's term has replaced; see get_object_history.
+  void drop_replaced_log();
   /// Takes over the floor and the runs of the registry's record.
   void adopt_record(Lsn end_lsn = kMaxLsn);
   bool has_room_for(const ObjectId& id) const;

@@ -97,7 +97,9 @@ std::optional<Lsn> find_timeline_end(const History& history, Term term) {
 OffloadedRuns clip_runs(const OffloadedRuns& runs, const History& history, uint64_t grid_bytes) {
   OffloadedRuns clipped;
   for (OffloadedRun run : runs) {
-    const Lsn end_lsn = find_timeline_end(history, run.term).value_or(Lsn{});
+    const Lsn end_lsn = run.term < get_pruned_term(history)
+                            ? kMaxLsn
+                            : find_timeline_end(history, run.term).value_or(Lsn{});
     if (run.begin_lsn >= std::min(end_lsn, run.end_lsn)) continue;
     truncate_run(run, end_lsn, grid_bytes);
     clipped.push_back(run);

@@ -36,7 +36,7 @@ void drop_object(OffloadedRuns& runs, Lsn lsn, uint64_t grid_bytes);
 /// Returns where the timeline of `term` ends, which is kMaxLsn for the last one, or nullopt if
 /// `history` does not list it.
 std::optional<Lsn> find_timeline_end(const History& history, Term term);
-/// Returns the parts of `runs` that are known to hold the log of `history`.
+/// Returns the parts of `runs` that hold the log of `history`, or are of terms that it has pruned.
 OffloadedRuns clip_runs(const OffloadedRuns& runs, const History& history, uint64_t grid_bytes);
 
 }  // namespace walwitness

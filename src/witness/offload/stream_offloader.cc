@@ -26,6 +26,7 @@ StreamOffloader::StreamOffloader(StreamContext context, const SlotTracker& slots
     : context_(context),
       slots_(slots),
       uploader_(context, tail, [this] { review_uploads(limits_); }) {
+  offloaded_.drop_replaced_log();
   offloaded_.adopt_record();
 }
 

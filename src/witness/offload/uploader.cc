@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "witness/offload/object_history.h"
 
 namespace walwitness {
 namespace {
@@ -58,7 +59,7 @@ void Uploader::start_uploads() {
 }
 
 std::optional<ObjectId> Uploader::find_next_object(Lsn lsn) const {
-  const History& history = context_.metadata.configuration.history;
+  const History history = get_object_history(context_.metadata.configuration);
   const Lsn commit_lsn = context_.get_commit_lsn();
   const uint64_t grid_bytes = context_.shard.options.object_bytes;
   while ((lsn = skip_offloaded_log(offloaded_.get_runs(), lsn)) < commit_lsn) {
