@@ -58,3 +58,30 @@ And the archive, which gives up only its excess, would shed offloaded log while 
 - **Releasing all that is offloaded.** A standby restarts at its segment's start, and the primary's reconnection compares the end of the log, so both could have needed the store. Found by reading.
 - **Reading from the store needs no pacing, since it spares the device.** See the table.
 
+## Found from outside
+
+An independent model-run campaign with real PostgreSQL found five faults that the simulator had not.
+
+| Fault | Fix |
+|---|---|
+| **"One term has one content" is false for PostgreSQL.** A primary on an old disk writes other WAL below the start of its next term, and standbys got the abandoned branch from an object | `get_object_history` gives the replaced range to the new term. Without an override nothing records that range, so no object is adopted that continues beyond its term. The recorded runs also count as evidence of commits, so that such a start needs an override |
+| No command could read the orphaned objects of a destroyed host, although `status` advised an export and a discard | `object-store export` |
+| A put succeeded below the mount point of a directory that was unmounted meanwhile | The marker is checked after the write too |
+| After an override below the floor, the new term offloaded nothing | Every reader cuts the floor at the next term's start. `spec/offload.pml` does not model that |
+| A hung store showed only after its own timeout | The probe has one of 5 s |
+
+One case remains: both members return on old disks, no replica and no recorded run is ahead of them, and the primary has written past the end of an object of the lost branch. That object is then taken as valid.
+
+## Measurements
+
+`scripts/measure-offload.py` at 400,000 commits/s (600 MB/s), with 40 synthetic primaries, 80 synthetic standbys and a directory store on tmpfs, all on 32 vCPUs. Three runs each, alternating with a control.
+
+| Version | Streams | Control p99, ms | Outage p99, ms | Catch-up p99, ms | Catch-up, MB/s | Steal, % |
+|---|---|---|---|---|---|---|
+| Reads not paced; 14 GB, 6 GiB journal, store down 4 s | Equal | 2.4 / 2.1 / 2.3 | 10.0 / 9.4 / 8.9 | 28 / 37 / 44 | 2,722 / 2,804 / 2,849 | 1.1 / 0.4 / 0.3 |
+| **Paced**; 43 GB, 4 GiB journal, store down 1.5 s | Zipf 0.5 | 310 (27% steal) / 3.0 / 2.4 | 5.4 / 5.2 / 4.9 | 7.3 / 6.8 / 6.4 | 1,236 / 1,248 / 1,250 | 0.2 / 0.3 / 0.2 |
+
+No commit failed and no slot broke. The rows differ in their traffic too: equal streams complete their objects at the same moment, so 20 workers compress at once. That probably explains the lower p99 of the outage, which pacing cannot affect; it was not isolated.
+
+The target of 1.5 times the control is missed. Over the outage and the catch-up the host needs 5 more cores, for zstd, the store's writes to tmpfs and the returning standbys, and the commit's tail follows the machine's total use of CPU. We took no profile.
+The worst window is the first of the catch-up (10.5 to 56 ms), in which 40 standbys log in and 160 downloads start. Not tried: reusing the forwarder's frames, a cheaper codec for objects, a slow start of the downloads, and pacing by the commits' latency.
