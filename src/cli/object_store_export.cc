@@ -85,9 +85,9 @@ Status write_segments(FileSystem& file_system, const std::string& directory, Obj
   for (Lsn lsn = range.begin_lsn; lsn + sizeof(PageHeader) <= range.end_lsn; lsn += segment_bytes) {
     ASSIGN_OR_RETURN(const auto page, read_header<PageHeader>(read_log, lsn));
     const std::string name = postgres::get_segment_file_name(page.timeline, lsn, segment_bytes);
-    RETURN_IF_ERROR(postgres::write_log_file(file_system, directory + "/" + name, segment_bytes,
-                                             lsn, std::min(lsn + segment_bytes, range.end_lsn),
-                                             read_log));
+    RETURN_IF_ERROR(
+        postgres::write_log_file(file_system, fmt::format("{}/{}", directory, name), segment_bytes,
+                                 lsn, std::min(lsn + segment_bytes, range.end_lsn), read_log));
   }
   return {};
 }
