@@ -124,3 +124,39 @@ primary's slot to its flush position, which is then no record end. And the write
 
 One term, failed attempts and the next activation, with up to two crashes of a backend or the postmaster, an old disk of the primary, `--trust-disk`, a witness that forgets `commit_lsn`, and a removal. It leaves fencing,
 competing attempts, the log of a handover and the witnesses' disks to the other models. The mutants of hazards 6 and 10 only show that wrong bytes lose commits; whether the module reads the buffers correctly is for tests against real servers.
+
+## Tuning the sender
+
+The prototype let a commit wake the sender only every 100 µs while WAL was unconfirmed. Each row is the rate divided by that with no standby, in one alternating run of 4 s per variant, with TLS, two standbys and a **modelled** disk of 200 µs.
+
+| Interval (µs) | Other change | 1 client | 16 | 64 |
+|---|---|---|---|---|
+| 200 | | 0.77 | 0.76 | 0.75 (4.5% steal time) |
+| 100 | | 0.79 | 0.76 | 0.86 |
+| 100 | Poll for 15 µs instead of 50 | 0.78 | 0.76 | 0.83 |
+| 100 | Report no flush while later WAL is unflushed | 0.82 | 0.76 | 0.86 |
+| 40 | The same | 0.82 | 0.79 | 0.86 |
+| **0** | | 0.81 | 0.84 | 0.82 (1.3% steal time) |
+
+I kept no interval. Commits come in bursts, because one flush releases many clients, and no timer sent the end of a burst. The sender still batches what arrives while it sends. That may cost 64 clients a few percent, and
+the log host gets more messages per stream; neither was measured apart.
+
+## Where a commit's time goes
+
+Mean microseconds per commit from `--wait-events`, in the run with an interval of 100 µs.
+
+| State | 16 clients: no standby | Parallel flush | 64 clients: no standby | Parallel flush |
+|---|---|---|---|---|
+| The local flush, and `WALWriteLock` | 498 | 478 | 707 | 642 |
+| Waiting for the witness after that | | 227 | | 199 |
+| `SyncRepLock` | | 8 | | 41 |
+| Running or runnable | 137 | 158 | 150 | 170 |
+| Waiting for pgbench | 117 | 134 | 178 | 188 |
+
+The limit is the rate with no standby. What remains is about 200 µs per commit: the witness's write starts later than the primary's by a wakeup and a send, and its reply passes through the sender and a second wakeup of the backend.
+On the real disk, which both ends share, the rate is 0.78 to 0.83 of the limit ([figures](../docs/performance.md#parallel-flush)), and the target of 0.85 is missed.
+
+## Tests so far
+
+1,000 simulator seeds with `--parallel-flush` lost 1,823 unflushed records and wrote back 6,753, with no violation. `postgres_campaign.py -- --parallel-flush` on PostgreSQL 15 had 55 failovers, 18 of them with two witnesses, and no violation.
+With the option forced on, 115 existing tests of PostgreSQL passed. One differed, as designed: a commit that waited on a frozen `pg_wal` survives the failover. All of that was run by the feature's author, not independently.
