@@ -252,7 +252,8 @@ def test_history_file_of_a_timeline_that_is_no_ancestor_is_served(postgres_strea
 def test_old_primary_without_rewind_is_told_that_it_diverged(postgres_stream):
     stream = postgres_stream.start_default(["standby", "archive"])
     standby = stream.add_standby()
-    stream.commit_rows(100)
+    # More than the sockets buffer, or the timeline could end before the status arrives.
+    stream.commit_rows(24_000, note_bytes=1000)
     switch_lsn = stream.fail_over(standby)
     stream.commit_rows(1)
     client = stream.connect_replication()
