@@ -60,7 +60,7 @@ And the archive, which gives up only its excess, would shed offloaded log while 
 
 ## Found from outside
 
-An independent model-run campaign with real PostgreSQL found five faults that the simulator had not.
+An independent model-run campaign with real PostgreSQL found six faults that the simulator had not.
 
 | Fault | Fix |
 |---|---|
@@ -68,6 +68,7 @@ An independent model-run campaign with real PostgreSQL found five faults that th
 | No command could read the orphaned objects of a destroyed host, although `status` advised an export and a discard | `object-store export` |
 | A put succeeded below the mount point of a directory that was unmounted meanwhile | The marker is checked after the write too |
 | After an override below the floor, the new term offloaded nothing | Every reader cuts the floor at the next term's start. `spec/offload.pml` does not model that |
+| After `registry recover --ignore`, a successor ignored the recorded slots, because the override term was above the active one | The comparison uses the lower of the two |
 | A hung store showed only after its own timeout | The probe has one of 5 s |
 
 One case remains: both members return on old disks, no replica and no recorded run is ahead of them, and the primary has written past the end of an object of the lost branch. That object is then taken as valid.

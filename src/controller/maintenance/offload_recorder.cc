@@ -72,7 +72,9 @@ void OffloadRecorder::review_stream(const StoredStream& stream, const StreamStat
     });
   }
   const bool has_runs = !record.offload.runs.empty();
+  // A record whose floor the history cuts is replaced at once.
   if (stored && !has_runs && stored->offload.runs.empty() &&
+      stored_floor_lsn == stored->floor_lsn &&
       (record.floor_lsn == stored_floor_lsn ||
        now - *state.write_time < kIdleIntervalFactor * interval_)) {
     return;

@@ -1,4 +1,5 @@
 #include "controller/offload_testing.h"
+#include "protocol/override_term.h"
 
 namespace walwitness {
 namespace {
@@ -69,6 +70,11 @@ TEST_F(OffloadClusterTest, BacklogSurvivesTheLossOfItsHost) {
 }
 
 TEST_F(OffloadClusterTest, BacklogSurvivesWhenOnlyTheRegistryHasItsSlot) {
+  // As `registry recover --ignore` leaves it.
+  StreamRecord record = get_record();
+  set_override_term(record.active, Term{record.active.term.value + 1});
+  ++record.active.revision;
+  ASSERT_TRUE(world_.get_registry_server().write({kStreamKeyPrefix + "s0", encode_record(record)}));
   offload_backlog();
   // A restarted primary has forgotten the slots, which a PostgreSQL primary never knows.
   get_node("home").crash();
