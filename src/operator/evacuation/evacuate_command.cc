@@ -16,6 +16,8 @@ namespace {
 /// The defaults of EvacuateRequest::concurrency. journal/evacuation.md has the measurements.
 constexpr size_t kPlannedConcurrency = 128;
 constexpr size_t kFailoverConcurrency = 1024;
+/// More would lengthen the pauses on a slow machine, and not raise its throughput.
+constexpr size_t kPlannedCountPerMachine = 16;
 /// A lost site can return. No override starts on an older survey.
 constexpr Duration kSurveyValidity = std::chrono::seconds(10);
 /// A stream whose failure has paused no commit gets this many passes.
@@ -86,14 +88,15 @@ class EvacuateCommand final : public Command {
   };
 
   SchedulerLimits make_limits() const {
-    const auto make_limit = [this](size_t default_count) {
+    const auto make_limit = [this](size_t default_count, size_t machine_count) {
       const size_t count = request_.concurrency == 0 ? default_count : request_.concurrency;
-      return ClassLimits{.total = {0, count},
-                         .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}};
+      return ClassLimits{.total = {0, count}, .per_machine = {0, machine_count}};
     };
     SchedulerLimits limits;
-    limits[static_cast<size_t>(WorkClass::kFailover)] = make_limit(kFailoverConcurrency);
-    limits[static_cast<size_t>(WorkClass::kPlanned)] = make_limit(kPlannedConcurrency);
+    limits[static_cast<size_t>(WorkClass::kFailover)] =
+        make_limit(kFailoverConcurrency, Scheduler::kMaxPromotionsPerMachine);
+    limits[static_cast<size_t>(WorkClass::kPlanned)] =
+        make_limit(kPlannedConcurrency, kPlannedCountPerMachine);
     return limits;
   }
 
