@@ -29,7 +29,9 @@ POSTGRES_LOAD = f"{GENERATE_WAL} && {LOAD} --postgres-wal $WAL"
 # What users run: PostgreSQL's protocol with TLS.
 HOST = f"{POSTGRES_LOAD} --tls"
 QUIET_STREAMS = "--idle-streams 10 --idle-rate 200"
-TWO_WITNESSES = f"{HOST} --rate 400000 --witnesses 2 --fault-at 2s --fault-for 2s"
+# No controller moves the standbys of the failed host, so their backlog needs the larger capacity.
+TWO_WITNESSES = HOST.replace("--capacity 4GiB", "--capacity 16GiB")
+TWO_WITNESSES += " --rate 400000 --witnesses 2 --fault-at 2s --fault-for 2s"
 PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
 RUN = "walwitness-bench run --json --directory $DIR"
 POSTGRES = "tools/postgres_bench/single_primary.py --directory $DIR"
