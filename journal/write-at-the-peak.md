@@ -32,21 +32,69 @@ The probe has both sides. Six alternating runs of 3 s at 1,600,000 commits/s, wi
 | Without compression | 1.4 to 1.9 | 4.1 to 7.9 | 8.7 to 9.1 |
 | LZ4 on the disk, which halves its bytes | 0.9 to 1.3 | 6.2 to 10.3 | 14.6 to 14.8 |
 
-It lowers the median, raises the tail, and costs 5.7 cores. **It was not built in the journal**, where an entry and its index would need a stored size
-beside their length, in every reader and in compaction. We decided that on these figures, before the later runs showed that the product, unlike the
-probe, stays below the peak. It is now the next step: about a quarter of the bytes must go, so a lane could compress only while the writer has a backlog.
+It lowers the median, raises the tail, and costs 5.7 cores. The journal [omits zero bytes](zero-suppression.md) instead, which carries the peak.
 
 ## The tail below the peak
 
 In traced runs of 3 s at 400,000 commits/s, the slowest 1% of commits spent 3.7 to 5.1 ms of their 4.6 to 6.6 in a write or waiting for one, although the p99 of
-writes is under 1 ms. So rare writes of several ms make the tail, and not the lanes. The pool was still growing in those runs. Their cause is not isolated.
+writes is under 1 ms. So rare writes of several ms make the tail, and not the lanes. The pool was still growing in those runs. [The next section](#what-makes-a-write-slow) has their causes.
 
 The retention policy, which runs for each acknowledgement, is 1.6% of the host's CPU at 100,000 commits/s, so it was left as it is. The kernel has 55% there, of which a
 third is switching threads. The journal's checksum is 5% at the peak, and the check of WAL records 10%. Both stay: one protects the disk's bytes, and the other finds where
 a record ends and whether it is intact.
 
+## What makes a write slow
+
+A preloaded library recorded each `pwritev` of the log host and of the probe, with its thread's time in the run queue from `schedstat`. A write is *slow* if it takes over
+1 ms plus 0.4 µs per KB. Each cell has three alternating runs, of which 5 s were recorded, with compression and direct standbys. Times are in µs.
+
+| 1,600,000 commits/s | Writes | Median size, KiB | p50 | p99 | Slow writes, ms in all | Of that in the run queue, ms |
+|---|---|---|---|---|---|---|
+| The probe (2.0 / 1.0 / 0.5% steal time) | 5,164 / 5,334 / 6,396 | 2,104 / 2,060 / 1,772 | 777 / 756 / 648 | 2,305 / 2,206 / 1,681 | 92 / 83 / 57 | 51 / 54 / 44 |
+| The log host (4.3 / 1.1 / 1.0%): a write alone | 4,250 / 3,514 / 4,495 | 1,048 / 1,432 / 1,204 | 597 / 805 / 665 | 2,630 / 2,449 / 1,951 | 376 / 249 / 144 | 75 / 100 / 59 |
+| Beside a manifest record | 774 / 801 / 848 | 1,612 / 1,596 / 1,380 | 1,223 / 1,135 / 988 | 3,334 / 4,131 / 2,531 | 367 / 346 / 198 | 58 / 95 / 54 |
+| Beside an index, or the next segment's first write | 484 / 575 / 541 | 740 / 1,248 / 1,116 | 1,130 / 1,181 / 1,052 | 3,787 / 3,914 / 3,779 | 275 / 334 / 237 | 58 / 83 / 64 |
+
+- **Changes of segment.** A quarter of the writes overlap one of their further durable writes, and those have 63 to 75% of the slow time. A long write is also more likely to overlap
+  another, so that overstates the effect. The trace showed two manifest records per change, where one was intended, and two to four writes of the index. Now there is one of each at
+  40 streams. The gain of that change alone was not measured.
+- **The writer waits for a CPU.** A durable write sleeps at least twice, for the data and for the flush. That is 20 to 41% of the slow time of our writes alone, 55 to 77% of the probe's,
+  and 67 to 74% with 400 streams at under 1% steal time. See [below](#the-writers-priority).
+- **The device is slower beside us.** The median write takes 0.56 µs per KiB, against the probe's 0.37, or 0.4 against 0.27 without the fixed part. The log host and its benchmark keep 26 vCPUs busy, and the probe 17;
+  [the forwarders' experiments](wal-compression.md#why-zstd-raised-the-commits-tail) point the same way.
+- **Not causes:** zero filling runs only while the journal is idle, these segments are free long before compaction would consider them, and the watermark is a store to memory. A first write to allocated blocks takes about 130 µs more, and at 40 streams under 5% of the writes are such.
+
+**At 400,000 commits/s, slow writes do not make the p99.** In a run with 0.2% steal time they took 0.5% of the time, and the p99 of a write alone was 0.39 ms, as the probe's. In the round with the least steal time, the
+commits' p99 was 2.06 ms, and the probe's 2.16.
+
+## When lanes stage
+
+800,000 commits/s, three alternating runs of 6 s with at most 1.3% steal time.
+
+| Variant | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| **Once per group at the deadline, and at each 64 KiB** | 1.03 / 1.02 / 1.02 | 2.85 / 2.62 / 2.92 | 10.1 / 10.2 / 10.1 |
+| The deadline repeats during a slow write (e17ed1de) | 1.08 / 1.02 / 0.97 | 3.51 / 2.95 / 2.69 | 10.6 / 10.2 / 10.2 |
+| The same, and at each 12 KiB | 1.01 / 0.94 / 0.91 | 3.70 / 3.38 / 2.92 | 10.8 / 10.6 / 10.6 |
+
+In the simulator, the repeated deadline saves log that arrives during a slow write one whole group. **That did not show here**, so it was removed. The last row is close to a writer that closes
+the lanes' open batches, since a lane then stages nearly all input at once. It gains 0.07 ms at the median and nothing at the p99, so that design was not built.
+
+## 400 streams
+
+400,000 commits/s at the default capacity, after [the stall](bug-wal-segments-fill-journal.md) was fixed: p50 2.4 to 3.0 ms and p99 12 to 21, in six runs of 12 s with 0.3 to 3.7% steal time.
+The lanes are 85 to 88% busy, because nearly every commit is a message and an acknowledgement of its own. The slowest 1% of commits spend 36 to 42% of their time in the socket, and 5 to 8% in their write.
+
+A stream's log lives for 11 s here, so a journal segment dies gradually, and compaction used to copy its last sixth a second before it was released. It now waits until the live bytes have not halved
+for 5 s. In the simulator that took such copies from 9.4 MB to 0. The p99 did not change: 11.8 / 16.5 / 14.3 ms before, and 20.7 / 12.6 / 14.9 after, traced.
+
+Free segments were reused in the order of their release, so after a backlog the appends cycled through the whole pool, which this disk [writes at a quarter of its rate](segment-lifetimes.md#stalls).
+The most recently freed ones now come first. A simulated journal rewrites at most 16 files instead of 146; the effect on a real disk was not measured.
+
 ## Not tried
 
-- Letting the writer close the lanes' open batches, as the probe does. Lanes now stage at 70% of a group's expected duration, and later input waits a group more.
-- Copying a batch before it gets its sequence. A lane that is preempted in between delays the batches of all later lanes.
+- Several groups in flight. Acknowledgements follow the sequence, so a second write saves at most its own duration after a slow one, and [the model](loop-pool.md#groups-in-flight) showed a longer tail.
+- One checksum for the journal and the WAL's records. After compression the journal's is under 1% of a profile of the host.
+- A smaller share of a write for PostgreSQL's bulk loads. Two of them commit 487 MB/s, which adds about 150 KB or 0.06 ms to a write (computed).
+- Mounting with `lazytime`. Each write changes the file's modification time, which ext4 may write with the next flush.
 - Moving one stream to another lane. Streams are spread by count, so those of one lane share one core.
