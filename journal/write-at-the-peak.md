@@ -67,6 +67,19 @@ A preloaded library recorded each `pwritev` of the log host and of the probe, wi
 **At 400,000 commits/s, slow writes do not make the p99.** In a run with 0.2% steal time they took 0.5% of the time, and the p99 of a write alone was 0.39 ms, as the probe's. In the round with the least steal time, the
 commits' p99 was 2.06 ms, and the probe's 2.16.
 
+## The writer's priority
+
+The commit "Run the journal's writer with SCHED_FIFO where that is permitted" has this variant, and the next one but one reverts it. On a machine with a load average of 130 it took the writer's time in the run queue from
+44 to 63% to under 2%. On an idle one **it raised the tail**. Two alternating runs of 4 s with compressed standbys and at most 3.2% steal time, in ms:
+
+| Variant | 800,000: p50 | p99 | 1,600,000: p50 | p99 |
+|---|---|---|---|---|
+| **Short time slices** | 1.16 / 1.25 | 3.0 / 3.4 | 2.3 / 2.9 | 52 / 176 |
+| `SCHED_FIFO` | 1.11 / 1.03 | 8.7 / 9.6 | 1.7 / 2.3 | 126 / 92 |
+| Short slices, and 16 lanes instead of 10 | | | 2.3 / 8.1 | 9.2 / 491, invalid |
+
+Our guess is that the writer, which polls and wakes thousands of times a second, then starves the lane that shares its CPU. A real-time writer that does not poll, or has a CPU of its own, was not tried.
+
 ## When lanes stage
 
 800,000 commits/s, three alternating runs of 6 s with at most 1.3% steal time.

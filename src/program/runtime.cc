@@ -131,13 +131,7 @@ Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   }
   if (role == LoopRole::kBackground) options.poll_duration = {};
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
-  if (role == LoopRole::kWriter) {
-    loop->post([] {
-      request_real_time_scheduling();
-      // Takes effect only if the first request was refused.
-      request_time_slice(kWriterTimeSlice);
-    });
-  }
+  if (role == LoopRole::kWriter) loop->post([] { request_time_slice(kWriterTimeSlice); });
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }
 

@@ -42,12 +42,6 @@ void request_time_slice(std::chrono::nanoseconds slice) {
   set_scheduling(SCHED_OTHER, slice.count());
 }
 
-void request_real_time_scheduling() {
-  const sched_param parameters{.sched_priority = 1};
-  const int policy = ::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
-  if (policy == SCHED_OTHER) ::sched_setscheduler(0, SCHED_FIFO, &parameters);
-}
-
 void request_batch_scheduling() {
   set_scheduling(SCHED_BATCH, /*the default slice*/ 0);
 }

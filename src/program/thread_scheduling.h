@@ -2,8 +2,9 @@
 
 #include <chrono>
 
-/// Requests to the kernel's scheduler about the calling thread. A thread whose policy the operator
-/// has set keeps it, and a refusal is ignored. See journal/loop-pool.md.
+/// Hints to the kernel's scheduler about the calling thread. They need no privilege, and leave its
+/// share of the CPU as it is. A thread whose policy the operator has set keeps it, and a refusal is
+/// ignored. See journal/loop-pool.md.
 namespace walwitness {
 
 /// From Linux 6.12 on, a waking thread preempts one with a longer time slice. Every commit waits
@@ -12,9 +13,6 @@ inline constexpr std::chrono::microseconds kWriterTimeSlice{100};
 inline constexpr std::chrono::microseconds kLaneTimeSlice{200};
 
 void request_time_slice(std::chrono::nanoseconds slice);
-/// The thread, and those that it starts, run ahead of all ordinary threads, so they must mostly
-/// sleep. Needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 1. See journal/write-at-the-peak.md.
-void request_real_time_scheduling();
 /// The thread preempts no other when it wakes.
 void request_batch_scheduling();
 
