@@ -16,9 +16,27 @@ three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 
 
 ## Against release 0.3.0
 
-[Performance](../docs/performance.md#postgresql-over-tls) has ba72ed0 in runs of 20 s, alternating with 0.3.0 and the stand-alone probe. The host saturates at
-1,400,000 commits/s, 87% of the target, on 1.35 times the probe's cores; 0.3.0 saturated near 400,000 [with its own benchmark](#release-030-one-log-host). The changes
-are in [TLS records](tls-records.md) and [Threads that follow the load](loop-pool.md), and what stands in the way in [The write at the peak](write-at-the-peak.md).
+[Performance](../docs/performance.md#postgresql-over-tls) has 3ff25c7f in runs of 20 s, alternating with the stand-alone probe. The host carries 1,600,000 commits/s at a p99 of
+11 to 16 ms, three times the probe's, on 1.6 times its cores, which do not compress for standbys. 0.3.0 saturated near 400,000 [with its own benchmark](#release-030-one-log-host), and was not run in these rounds.
+The changes are in [TLS records](tls-records.md), [Threads that follow the load](loop-pool.md) and [The journal omits zero bytes](zero-suppression.md).
+
+Before the last of these, ba72ed0 had direct standbys, runs of 20 s and at most 0.2% steal time:
+
+| Commits/s | p99 on ba72ed0 | Cores | p99 on 3ff25c7f, with compression towards standbys | Cores |
+|---|---|---|---|---|
+| 800,000 | 3.3/3.2/2.8 | 9.4 to 9.7 | 2.9/2.4/2.8 | 10.8 to 11 |
+| 1,200,000 | 5.2/5.2/5.8 | 11.8 to 11.9 | 4.0/4.0/3.9 | 13.2 to 13.3 |
+| 1,600,000 | Saturated at 1,400,000 | 12.3 to 12.7 | 16/11/12 | 14.8 to 15.1 |
+| 800,000, Zipf 1.0 | 3.3, in one run | 9.2 | **38/3.3/21** | 10.4 to 10.9 |
+
+What stands in the way:
+
+- **The lanes.** They are 80% busy at the peak and 87% with 400 streams, and a stream cannot leave its lane. With Zipf 1.0 the busiest lane gets about 330 MB/s (computed), against 240 at
+  the peak. That is the probable cause of its tail, and zero suppression adds to a lane's work, so **this row may be a regression**. It was not traced.
+- **The machine is full.** With its benchmark the host uses 27 of the 32 vCPUs, and [its writes are then slower than the probe's](write-at-the-peak.md#what-makes-a-write-slow).
+  Primaries and standbys on other machines would show how much of the tail is the host's own.
+- **Direct standbys did worse than compressed ones at the peak**, with a p99 of 654/203/1,560, although traced runs of 6 s had 12 to 21. Each of these runs came right after the probe's, which writes 48 GB.
+  Whether that or the doubled bytes to encrypt and send caused it was not isolated.
 
 ## The phases of a commit
 
@@ -27,6 +45,26 @@ are in [TLS records](tls-records.md) and [Threads that follow the load](loop-poo
 cannot say which phase made a slow commit slow, because their quantiles belong to different commits.
 
 In the tables of phases, a cell has the median, the p99, and the mean over the slowest 1% of all commits. Standbys get uncompressed WAL.
+
+### With zero suppression
+
+Commit ff6f3b4f, in the best of three traced runs, with 1.0 and 0.7% steal time. The totals' p99 in all rounds were 10/13/7.5 and 16/9.6/12.
+
+| Phase | 1,600,000 | 400,000 over 400 streams |
+|---|---|---|
+| Waiting on the primary | 0.12 / 0.99 / 0.55 | 0.15 / 1.6 / 0.99 |
+| Socket | 0.14 / 2.0 / 1.6 | 0.38 / 4.2 / **4.4** |
+| Lane | 0.14 / 1.8 / **2.7** | 0.28 / 2.4 / 1.7 |
+| Wait for the group | 0.43 / 2.3 / **1.8** | 0.14 / 2.3 / 1.2 |
+| Write | 0.99 / 2.7 / **1.9** | 0.44 / 2.8 / 1.0 |
+| Wake-up of the lane | 0.08 / 1.3 / 0.84 | 0.10 / 2.3 / 1.6 |
+| Acknowledgement | 0.12 / 0.80 / 0.47 | 0.41 / 1.6 / 1.3 |
+| Total | 2.3 / 7.5 / 9.8 | 2.4 / 9.6 / 12 |
+| 10 lanes: work / polling / run queue | 80 / 0 / 4% | 88 / 0 / 6% |
+| 10 forwarders | 50 / 0 / 17% | 31 / 0 / 16% |
+| Writer | 20 / 0 / 11% | 32 / 0 / 12% |
+
+At the peak, the median commit spends 1.4 of its 2.3 ms in a write or waiting for one. The slowest 1% spend 38% there, and 44% in their socket and lane.
 
 ### With the loop pool
 

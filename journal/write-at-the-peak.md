@@ -2,7 +2,7 @@
 
 ## Problem
 
-With [our own TLS records](tls-records.md) and [threads that follow the load](loop-pool.md), 1,600,000 commits/s still saturate a log host, at
+With [our own TLS records](tls-records.md) and [threads that follow the load](loop-pool.md), 1,600,000 commits/s still saturated a log host, at
 1,370,000 to 1,450,000. The lanes are then 63% busy, and the writer always has a write in flight: 5 MB in 2.3 ms, or 2.1 to 2.2 GB/s. In the runs
 in between, a stand-alone probe (see [Where the time goes](where-the-time-goes.md)) carries 2.4 GB/s on the same disk, at a p50 of 1.4 ms.
 
@@ -69,7 +69,7 @@ commits' p99 was 2.06 ms, and the probe's 2.16.
 
 ## The writer's priority
 
-The commit "Run the journal's writer with SCHED_FIFO where that is permitted" has this variant, and the next one but one reverts it. On a machine with a load average of 130 it took the writer's time in the run queue from
+The commit "Run the journal's writer with SCHED_FIFO where that is permitted" has this variant, which was reverted. On a machine with a load average of 130 it took the writer's time in the run queue from
 44 to 63% to under 2%. On an idle one **it raised the tail**. Two alternating runs of 4 s with compressed standbys and at most 3.2% steal time, in ms:
 
 | Variant | 800,000: p50 | p99 | 1,600,000: p50 | p99 |
