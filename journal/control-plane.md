@@ -63,10 +63,12 @@ mistakes of the protection campaign, which must still show within 10 s:
 A problem that an inspection finds is the finding. If it changed the fingerprint instead, a fleet whose standbys all lag would run full checks all the time.
 A node that does not answer gets no full check, or 400 lost primaries would hold the slots.
 
-Two things had depended on the old logins unnoticed. A standby whose postmaster alone hangs now stays promotable until its next full check. And a postmaster
-restarts an ended slot synchronization worker only when an event wakes it, which once took 69 s.
+Two things had depended on the old logins unnoticed. A postmaster restarts an ended slot synchronization worker only when an event wakes it, which once took 69 s.
+And a standby whose postmaster alone hung stayed promotable until its next full check. An inspection now samples the postmaster in `/proc`. One that neither sleeps in its loop nor forks
+within 100 ms changes the fingerprint, so the full check's login decides. `pg_isready` to the node itself was rejected: it would be 15 more connections a minute.
 
-Another cost is a slower start. A new leader needs 17 s in the simulator, and needed about 28 s in the fleet, until all 800 standbys are promotable, and `status` shows streams as unprotected meanwhile. Failovers do not wait for it.
+A new leader needed about 28 s in the fleet until all 800 standbys were promotable, and failovers without a finding run the full check. It now adopts the findings that the log hosts
+hold from its predecessor, until its own first round. After an outage of all controllers that outlasts the findings, the 28 s remain.
 
 ## What each change gained
 
@@ -97,24 +99,38 @@ etcd's transactions cannot combine the claims of several streams, because the se
 
 A waiting reconfiguration keeps only its position in the queue. It is diagnosed again when its turn comes.
 
+## The cost of a failover
+
+The trace of one promotion showed a loop: the witness logged in every 25 ms until the recovery ended, at 10 ms of the node's CPU time each, so a slow promotion got slower.
+The changes were measured together in the [fleet](postgresql-fleet.md#the-second-run-of-400), where the loss of 400 went from 10.5 to 7.6 s, and with the leader from 13.4 to 10.0 s.
+
+| Change | By itself |
+|---|---|
+| The witness polls `in_hot_standby` on one connection, and then logs in once more | Not measured. Keeping that connection was rejected, because its WAL sender began as a cascading one |
+| Each connection prepares the state query | 5 to 1.2 ms per query, on a loaded machine |
+| The previous probe dates the primary's last reply from its witness, by the difference of the witness's timestamps | A lost log host is detected after 1.2 to 1.4 s instead of 1.8 to 1.9 s |
+| Standby controllers keep a session on each replica | A new leader's probes took 0.13 s at the median; before, 196 of 400 timed out. It costs 0.05 cores and one backend per controller and standby |
+| A promotion counts on one machine, starts when one has fewer than 20, and prefers the less busy one | In two evacuations, the zones got 182 to 218 and 158 to 242 primaries. No other threshold was tried |
+| One resend of a configuration per node at a time | Not measured |
+| The full check takes the standby's timeline from the inspection | One login fewer after each promotion, which is 1.25 s at a round trip of 250 ms |
+| 16 planned switchovers per machine instead of 40 | The longest pause fell from 8.7 to 16.4 s to 4.2 to 9.2 s, and the total did not change |
+
+A shorter timeout for new primaries exposed three ways in which a probe waited for a session that awaited the control lock: behind its late connection, behind its login, and
+by following it to `template1`. The first two were fixed on a guess; the third was the one that failed the test.
+
 ## 4,000 clusters
 
-Question: do 4,000 simulated clusters cost the leader at most ten times as much as 400, and is a loss of 40 no slower? The simulator needs one core and 3 GB for that.
+Question: do 4,000 simulated clusters cost the leader at most ten times as much as 400, and is a loss of 40 no slower? **Yes.**
 
-**It is not shown. Up to 2,000 clusters the cost is linear, but with 4,000 a new controller had not protected all streams after 58 simulated seconds.**
-That run was ended there, after 11 minutes of wall time, and the cause is not diagnosed. A profile shows many new connections, so rule out congestion by logins first.
-
-| Clusters | All protected after | Idle cores | Queries/s | 40 primaries lost | A log host lost | 400 more lost (360 of 400) |
+| Clusters | Idle cores | Logins/s | Queries/s | 40 primaries lost | A log host lost | 400 more lost (360 of 400) |
 |---|---|---|---|---|---|---|
-| 400 | 15 s | 0.10 | 999 | 1.6 s | 2.0 s | 1.8 s |
-| 1,000 | 17 s | 0.25 | 2,498 | 1.6 s | 2.0 s | 1.7 s |
-| 2,000 | 21 s | 0.50 | 4,995 | 1.6 s | 2.0 s | 1.7 s |
-| 4,000 | over 58 s | | | | | |
+| 400 | 0.159 | 12.6 | 1,128 | 1.6 s | 1.6 s | 1.7 s |
+| 4,000 | 1.540 | 114.9 | 11,153 | 1.6 s | 1.6 s | 1.6 s |
 
-One run each, with `--controller-cores 6`, on one cluster node (1.3 core-hours). The cores are those of the cost model, and do not test the limit of the real leader's single loop.
-The build had two uncommitted changes:
+One run each, with `--controller-cores 6`, before the allowance for load. No stream was unprotected from 5 s after the change of leader on. The larger run takes 20 minutes and 4.5 GB.
 
-- The idle period lasted 12 s and contained no periodic full check. With those checks, 400 clusters take 0.155 cores and 11 logins/s.
-- The simulated registry had an index by revision. The committed `RegistryServer::list_changes` scans all keys for each watcher and change, so `--fleet 4000` did not finish its set-up in 2,100 CPU-seconds.
+Before, a new leader had not protected 4,000 after 58 s. It started 2,700 first inspections and 2,000 first probes a second, which at 3.7 ms per login need 17 cores, so they would
+time out in their own queue. That is a calculation; the collapse was not traced. Each kind of background work now contacts at most 300 new nodes a second, and a new leader adopts the findings.
+The two were not measured apart. The simulator itself scanned all registry keys for each change, and all connections for each new one.
 
-`Fabric::get_link` and `Fabric::connect` then take 30% of the simulator's time. The latter scans all connections.
+The cores are those of the cost model, and do not test the real leader's single loop. That takes 0.23 cores for 400, so it would end near 1,700 clusters. The batched observers were not built: no measurement at 400 needs them.

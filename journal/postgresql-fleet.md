@@ -1,6 +1,7 @@
 # The fleet with PostgreSQL
 
-The first part measures release 0.3.0, and the [second](#after-the-redesign) the [redesigned control plane](control-plane.md).
+The first part measures release 0.3.0, and the [second](#after-the-redesign) the [redesigned control plane](control-plane.md). The
+[last](#the-second-run-of-400) has the current figures.
 
 ## Question
 
@@ -199,9 +200,121 @@ All 6,200,500 acknowledged inserts were on the surviving primaries, which was ch
 The standbys' machines were the limit, with both their CPUs and their disks nearly saturated. With 80 clusters, one pair of those machines has the same load as in the
 fleet. Which of the two remains the limit once the witness stops its repeated logins, and where do a log host's loss and an attach spend their time?
 
+### Result
+
+**The CPUs.** The disks were busy for 30 to 57% of the time, and the CPUs for 85 to 94%. Two clusters of 14 and 16 machines took 22 core-hours together.
+
+|80 clusters, one run each|First commits, 50%/90%/all (s)|
+|---|---|
+|A log host with 27 streams|2.3/2.9/3.0|
+|All primaries; a standby machine had up to 37% steal|3.9/7.6/8.0|
+|All primaries, again|3.5/6.1/6.7|
+|A failure domain, with 45 streams affected|3.1/4.9/5.4|
+
+A profile of one standby machine showed no dominant cost. Of all samples, backends took 29% (6% to prepare the state query on new connections), their start and TLS
+about 10%, and WAL receivers 7%. A failover opens about 11 connections to its node.
+
+- Repointing the other standby later was rejected without a run. The former witness refuses it, so it would start a WAL receiver with a TLS handshake every 200 ms.
+- On a machine with 65% steal, an evacuation's new primaries were silent for over 4 s, and 27 were deposed. That led to the [allowance for load](slow-is-not-failed.md#new-primaries-and-reloads).
+- One attach took 10.8 s: 3.0 for the checks of three nodes in sequence, 1.2 to repoint each standby, 0.9 for the probe commit, and 3.4 to finish the nodes.
+
 ## The second run of 400
 
 ### Question
 
 Do 400 clusters meet the targets with the changes above, with `evacuate` for the switchovers, and with failure domains? Does the drill of a domain's loss, a site's
 loss, its return and the failback pass with every acknowledged insert checked? The machines are those of the first run.
+
+**The loss of all primaries meets its targets with one witness. Planned work and a log host's loss do not; the slowest machine sets their times.**
+
+### Setup
+
+The run took 181 core-hours. `home` had three failure domains. Everything ran 91d8c57a, except that `evacuate` from its sixth run of 400 on, and the agents in `home` from then on,
+ran the code of d8c43d91. The leader was in `home`, then in `east` after the row about its loss, and then in `west` (marked ²): its machine in `east` had 50% steal, and its loop stalled for up to 1.1 s.
+Rows marked ¹ had 398 clusters and clients on a third of them, because two attaches had failed and two clients then did not start. No run is omitted.
+
+### Failures
+
+Seconds from the fault until 50%/90%/all affected streams had finished each phase. A partition took about 0.1 s to apply, which is included.
+
+|Loss|Detection|Claim|Seal|Synchronize|Activate|First commit|Bound|Target|
+|---|---|---|---|---|---|---|---|---|
+|Log host¹|1.3/1.4/1.4|1.4/1.5/1.5|1.6/2.0/2.1|1.6/2.2/2.3|1.7/2.2/2.4|1.8/2.1/2.7|1.4|3|
+|Same¹|1.3/1.3/1.4|1.4/1.4/1.5|1.5/1.6/1.7|1.6/1.9/2.0|1.6/2.0/2.0|2.0 (4 streams)|1.4|3|
+|Same|1.4/1.4/1.4|1.5/1.5/2.1|1.6/2.1/2.3|1.9/2.4/2.7|1.9/2.4/2.7|2.3/3.1/**3.2**|1.4|3: missed|
+|Same|1.4/1.5/1.5|1.6/1.6/1.6|1.8/2.1/2.2|2.1/2.4/2.5|2.2/2.5/2.6|2.6/3.4/**3.8**|1.4|3: missed|
+|Same²|1.2/1.3/1.3|1.4/1.6/1.6|1.9/2.0/2.3|2.0/2.3/2.6|2.1/2.4/2.7|2.3/2.9/**3.9**|1.4|3: missed|
+|Same, two witnesses²||||||Pauses up to 0.7||3|
+|40 primaries¹|1.3/1.4/1.4|1.4/1.5/1.5|1.5/1.5/1.5|1.7/1.7/2.0|1.7/1.8/2.1|2.1/3.1/**3.3**|1.4|3: missed|
+|Same¹|1.2/1.2/1.4|1.3/1.3/1.4|1.3/1.3/1.6|1.4/1.5/1.7|1.5/1.5/1.8|1.9/2.6/2.7|1.4|3|
+|Same²|1.1/1.1/1.3|1.2/1.2/1.4|1.4/1.4/1.6|1.5/1.5/1.6|1.6/1.6/1.7|2.1/2.3/**2.4**|1.4|3|
+|Same²|1.2/1.2/1.3|1.3/1.3/1.4|1.4/1.4/1.5|1.5/1.6/1.6|1.5/1.7/1.7|1.9/2.3/**2.3**|1.4|3|
+|Same, two witnesses²|1.2/1.4/1.4|1.3/1.5/1.5|1.4/1.6/1.8|1.6/1.8/3.0|1.6/1.9/3.1|2.1/2.9/**3.5**|1.4|3: missed|
+|400¹|1.3/3.1/3.8|1.5/3.6/4.3|1.6/4.0/4.8|1.9/4.7/5.5|2.0/5.1/5.6|4.4/6.5/7.4|3.8|8|
+|400|1.3/2.6/3.3|1.5/3.0/3.5|1.6/3.3/3.9|1.8/3.9/4.7|1.9/4.1/4.8|3.1/5.6/**7.6**|3.8|8|
+|400, two witnesses²|1.2/2.8/7.4|1.3/3.3/7.6|1.5/3.6/8.0|2.3/4.5/8.1|2.4/4.7/8.2|3.5/6.2/**8.9**|3.8|8: missed|
+|400, and the leader frozen 2 s later|3.5/4.0/4.4|4.1/4.6/4.8|4.5/4.9/5.5|4.9/5.5/6.8|5.1/5.7/7.0|6.3/7.5/**10.0**|5.3|12|
+|A failure domain²: 160 primaries, and 125 other streams' witnesses|1.2/1.3/2.5|1.5/1.5/3.3|1.7/2.2/4.0|1.9/2.4/4.4|2.0/2.5/4.4|2.6/4.4/**5.8**|2.4||
+|The site², from the start of `evacuate`|5.9/7.2/8.2|6.1/7.6/8.4|6.5/8.2/9.1|6.8/8.4/13.7|7.0/8.5/13.8|8.2/11.0/**14.7**|2.8|10: missed|
+
+The row with the leader covers the 256 streams whose attempt was logged; the others paused for up to 4.7 s.
+
+|Until about 90% had committed|Leader (cores; its loop)|Database machines: CPU, disk (%)|Highest steal (%)|Why the last were last|
+|---|---|---|---|---|
+|Log host (3.8 s)|0.7; 0.37|46, 37|58|Detection is 0.5 s earlier than before. One primaries' machine was 84% busy and another had 58% steal; a seal took up to 0.5 s, and the first commit came up to 1.3 s after the activation|
+|40 primaries² (2.4 s)|0.6; 0.35|45, 38|29|Waiting: the failure timeout, and round trips|
+|400|2.0; 0.61|62, 34|23|The second wave of promotions, which took up to 2.4 s each|
+|400, two witnesses²|2.1; 0.66|58, 40|47|Some attempts began only after 7 s; not examined. `synchronize` ends 0.8 s after the seal at the median, against 0.2 s with one witness|
+|400, and the leader|1.7; 0.36|55, 33|44|The new leader led 1.5 s after the freeze, and its probes took 0.13 s over its open connections. The slowest promotion took 3 s|
+|The site²||||The survey took 4.3 s before the first claim. A few synchronizations took 5 s; not examined|
+
+### Planned work
+
+|`evacuate` of 400|Limit per machine|50%/90%/all (s)|Commits paused, 50%/90%/longest (s)|Streams that it reported as failed|
+|---|---|---|---|---|
+|To `home`, 398 streams without load|40|8.3/13.8/21.0||0|
+|To `home`; the command's machine had 45% steal|40|15.1/22.3/28.2|1.5/3.8/8.7|0|
+|To `home`|40|8.8/15.3/20.8|1.3/3.6/11.0|1|
+|From `home`|40|7.6/12.5/25.8|1.3/3.5/12.9|5|
+|To `home`, `--concurrency 200`|40|10.4/13.6/20.6|1.5/4.4/16.4|1|
+|From `home`|16|8.6/15.2/21.1|1.0/2.2/5.7|0|
+|To `home`|16|8.5/14.0/24.5|1.1/2.2/4.2|0|
+|To `home`|16|7.8/13.3/22.3|1.1/2.8/6.2|0|
+|To `home`|16|9.0/13.9/17.8|1.1/2.8/9.2|0|
+
+No new primary was deposed. A median switchover spends 0.5 to 0.8 s in `probe`, which is the logins to three nodes, 0.7 to 1.1 s in the fresh check, and 0.9 s from the claim on.
+The database machines were 57 to 63% busy and had up to 42% steal, partly with the rewinds of earlier waves. In the seventh run, 24 of the last 40 streams went to one machine.
+In four runs, 17 to 29 streams then left a log host that acknowledged slowly. Smaller failbacks took 8.3 and 10.2 s for 80 streams, 23 s for 161, and 19.4 s for 40 with two witnesses on one machine.
+
+**Attach did not improve.** More commands at a time saturate the machine that runs them: each is a process that reads the whole registry and opens about 35 TLS connections.
+Its probes of all 17 log hosts then time out, and it fails with "none of 17 registered log hosts can take stream".
+
+|At a time|The commands' machine|50%/90%/all (s)|Failed tries|
+|---|---|---|---|
+|64, in the previous run|33% busy|47/71/79|0|
+|134|62% busy and 32% steal|59/76/81, for 398|126; two streams failed three times|
+|100, after deleting all streams|84% busy, also with etcd and the leader|59/93/101|14|
+
+### Steady state
+
+The idle leader used 0.30 cores, of which its loop 0.23, and opened 12 connections/s. A standby controller used 0.05 cores. Over 45 s, two primaries' machines accepted 4.0
+connections per node and minute, and two standbys' machines 1.8 and 1.9. The 10 minutes without a fault were not repeated; 16 samples over 30 s showed all streams protected.
+
+### The drill
+
+|Step|Result|
+|---|---|
+|Every case above, up to the site's loss|All 5,130,409 acknowledged inserts were on the primaries. The check reported three rows that were hidden on purpose|
+|The site is cut off, and evacuated from 5 s later|44 inserts in 39 streams were lost, all acknowledged in the last 0.15 s|
+|It returns|299 former primaries rejoined by themselves, and 101 refused|
+|`dropped-transactions` on those|111 records; each list was complete. The 35 streams that were compared listed at least as many commits as they had lost|
+|`rejoin --discard-lost-commits`, and the failback|No error. Of 6,113,660 inserts, only the same 44 were missing|
+
+### Limits, ranked
+
+1. **The slowest machine.** A stream that must go to one machine, or whose two standbys both have slow ones, waits for it.
+2. **Planned work's logins,** four per switchover from the command and three from the check, and the rewind of each former primary.
+3. **One process per attach.** A command for many streams would share the registry and the connections to the log hosts.
+4. **Two witnesses after the loss of 400.** With three remote log hosts per zone, 184 additions of a second witness did not catch up within 11 s, and the last succeeded after 90 s.
+   47 rewound nodes had not opened 80 s after their return, and all had 2 minutes later. One that was examined streamed from its witness without advancing, after a request to a log host had timed out. The cause is not known.
+5. **`synchronize` with two witnesses** still repoints the standby to the longer mirror.

@@ -51,9 +51,12 @@ The timeouts of the check and of the disk probe grow by three times the slowest 
 
 ## New primaries and reloads
 
-Of 40 switchovers onto one saturated machine, 29 deposed their successor: a witness counts its silence from the term's start, so one late probe sufficed. Until
-the witness has heard a PostgreSQL primary in a term that the controller saw begin, timeouts now need 4 s. Refused connections still need 0.5 s. **Cost:** a primary that
-freezes inside that window is replaced after 4 s instead of about 1.5. Scaling the timeout by earlier answers was rejected, because those are fast until the promotions pile up.
+Of 40 switchovers onto one saturated machine, 29 deposed their successor: a witness counts its silence from the term's start, so one late probe sufficed. A fixed
+4 s until the witness has heard the primary was wrong both ways: a primary that froze alone was replaced after 4 s instead of 1.5, and on a machine with 65% steal, 27 healthy ones were still deposed.
+
+The controller knows the load, because it sees every term. A new primary gets F to answer, and each other stream that has just begun a term on its machine adds F/2 to every timeout of the set-up. That ends at
+15 F while another node on the machine answers, and otherwise at 3 F, so a machine that dies is still found in 4 s. Refused connections still need 0.5 s. Nine evacuations of 400 then deposed none.
+**Cost:** a single primary that freezes amid 30 new terms on its machine is replaced after 16 s. Scaling the timeout by earlier answers was rejected, because those are fast until the promotions pile up.
 
 "Has not loaded synchronous_standby_names" was reported once half of a request's timeout had passed, even before one state had been read after the reload. It now
 needs ten answers without the new value. A slower node reports an incomplete synchronization, which is repeated.
@@ -83,7 +86,7 @@ No SQL session exists by then, so a shell that the last statement has started do
 excludes. If the checkpointer flushes more WAL in the milliseconds between that check and the signal, the node needs a rewind, as after any failed demotion.
 
 - Terminating the clients and flushing before the shutdown was rejected: it changes what waiting commits see, in every switchover.
-- **Open:** an agent often begins a rejoin before the demotion does. That runs a crash recovery, whose checkpoint lies beyond the fork, and then a rewind.
+- An agent often begins a rejoin before the demotion does. That ran a crash recovery, whose checkpoint lay beyond the fork, and then a rewind. It now leaves the recovery to the standby if the WAL has not diverged.
 - The first version promoted the successor after 1.5 s, without the last log. On PostgreSQL 15 the shell inherits the client's socket, so the ended session's connection
   stayed open, returned to the pool, and made the next probe time out.
 
@@ -108,8 +111,8 @@ F is the failure timeout, 1 s by default. "Constant" means that the step's cost 
 |---|---|---|
 | Controller: poll of a log host | Every F/5; 1.25 F | Constant. Needs the primary's silence too |
 | Probe of a primary | F/2 for each answer | Constant. A late answer keeps its connection. Needs the witness's silence too |
-| Primary that has not applied its term | 4 F | Progress: replay, or the startup process's work |
-| First connection of a witness | 4 F | Constant, from the end of the promotion |
+| Primary that has not applied its term | 4 F, and the allowance for load | Progress: replay, or the startup process's work |
+| First connection of a witness | 4 F, and the allowance for load | Constant, from the end of the promotion |
 | Attempt: probe | 1 s for each answer | Constant. A switchover repeats it until one member shows the other's failure |
 | Seal, synchronize, apply | 3 s for each new statement | Constant; polls are repeated by the caller |
 | Copy of log | 10 s; 3 s after a failed link | Progress: the position. One record that replays for longer fails the attempt, and the next one continues |
