@@ -1,10 +1,102 @@
-# History check before 0.4.0
+# History checks before 0.4.0
 
-Model-run, by a model that wrote none of the code, with scripts that are not in the repository. It aimed at the changes since 9f9dde7: wait groups,
+Both checks are model-run, by models that wrote none of the code, with scripts that are not in the repository.
+
+## The check of 067d25bb
+
+It aimed at the changes since 03ad721: offloading, the journal's encoding, the standbys' codecs, `evacuate`, failure domains, the automatic rejoin and `history`.
+**It found eight faults, all fixed before 067d25bb. On that commit no check failed.** One rare sequence still costs a backlog, and no commit.
+
+### Method
+
+Labs ran with `--tls`, PostgreSQL also with `--agents`, and with two replicas per stream. They used tmpfs unless the table says otherwise, on 32 cores at a load average of 20 to 320.
+With a store, the journal had 256 MiB and the primary kept 128 MiB for standbys, so that only the store had most of a backlog of up to 1.1 GiB. A further writer added 30 MiB/s, with any density of zero bytes.
+
+| Promise | Check |
+|---|---|
+| The six of `docs/guarantees.md` | The recorded clients and checkers of `postgres_campaign.py` and `promise_history.py`, in the offloading and journal runs |
+| A backlog survives faults, and needed objects stay | One or both replicas are offline during 2 to 4 faults of log hosts, primaries, controllers, etcd or the store, and most often one more during the catch-up. No slot may break unless an object was damaged. The objects are gone at the end |
+| No gap and no wrong byte | Standbys replay the WAL, and end with the primary's rows. The WAL that both nodes still have is compared |
+| The journal's encoding | An upgrade from 0.3.0 with a backlog, then kills, bursts, flipped bits, and zeroed or misplaced sectors |
+| `evacuate` | Without the flag, or while a primary or a witness survives, nothing is lost and no override is used. Otherwise each lost commit is announced, also by `--dry-run`, was on no surviving replica, and is in an export. With PostgreSQL it lies above the printed LSN. Some runs are killed and repeated |
+| Failure domains | After all nodes of a domain are wiped, every stream commits without a command or a loss |
+| The automatic rejoin | A node with a dropped commit stays unchanged, and `dropped-transactions` lists it or fails. 16 variants, among them recycled or damaged WAL, a prepared transaction, and a commit after the override |
+| `history` | It is ordered, keeps its events, and has the current configuration and each override that lost a commit. After an etcd restore, only events since the snapshot may be missing |
+
+### Runs on 067d25bb
+
+| Campaign | Database | Witnesses | Store | Faults | Acknowledged commits | Recorded reads |
+|---|---|---|---|---|---|---|
+| Offloading, on the real disk | PostgreSQL 15 | 1 | Directory | 15 | 68,223 | 31,051 |
+| Offloading | PostgreSQL 18 | 2 | MinIO | 14 | 75,408 | 29,903 |
+| Offloading | `walkv` | 1 | Directory | 15 | 38,767 | 41,500 |
+| Journal and upgrade | PostgreSQL 15 | 2 | None | 12 | 63,050 | 20,776 |
+| Evacuations and domains | PostgreSQL 15 | 2 | Directory | 7 | 48,809 | |
+| Evacuations and domains | `walkv` | 1 | MinIO | 3 | 23,487 | |
+| Rejoins | PostgreSQL 15 | 1 | None | 16 variants | | |
+| The 8 reproductions of the faults below | PostgreSQL 15 | 1 | Directory, MinIO or none | | 81,247 | 7,144 |
+
+- 5.9 GiB of WAL were compared. In the journal's run the standbys decoded all three message types, and began to use LZ4 47 times.
+- The evacuation campaigns gave up 5,416 commits by overrides, and the exports had all of them.
+- All 18 nodes with a dropped commit kept their data. Of 7 without one, 6 rejoined by themselves.
+- A store that hung showed in `status` after 8.2 s.
+
+Before that, 53 runs on commits from 19265b2d to cb480081 had 241 faults and 1.3 million commits. Five were on the real disk. They also covered a deleted and re-created stream across an etcd restore,
+an archive that lags into the store, a replica's old disk, and a store outage that fills the journal. Of the 22 that failed, 13 showed the faults below or the remaining sequence,
+4 met limits that are documented, and 5 had errors in the scripts.
+
+### Faults
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| A PostgreSQL primary continues on an old disk, while its standbys lag into the store | **Wrong bytes.** Its recovery wrote other WAL below the new term's start, and the standbys got the abandoned branch from the old term's object. They stopped at a checksum error | 719f43c6 |
+| The primary and its witness return on old disks | The stream resumed without an override, and **deleted the objects** with most of 3,546 lost commits, although etcd recorded them | 719f43c6 |
+| A site is destroyed with a backlog, and evacuated | `status` advised `journal export` and then `discard-orphaned`. **The export succeeded without the orphaned objects** | 1c50d3b1 |
+| A directory store that is a mount point is unmounted during a put | The put succeeded below the mount point, so the object was lost and the slot broke | 1c50d3b1 |
+| An override below the offload floor | The new term offloaded nothing, and commits stopped at the host cap | 1c50d3b1 |
+| `registry recover --ignore`, and later in that term the log host is destroyed | The successor ignored the recorded slots, so offline replicas had to resync | cb480081 |
+| An override continues on a primary's old disk, and a standby with later commits reconnects | It overwrote those commits' WAL, and `dropped-transactions` called its list complete. The command now fails; the WAL is still overwritten | ef366eee |
+| The store hangs while every replica reads from it | `status` showed the stream as protected for 23 s | 6cf921a1 |
+
+The first fault was hidden behind a passing comparison of rows. Its only sign was a standby's message that its stored WAL differed from the witness's.
+
+What remains:
+
+- After `registry recover --ignore`, the log hosts of two successive terms were destroyed 3 s apart, and the offline replicas lost their backlog. That seed failed on cb480081, and was not repeated.
+- A stream counts as protected until a lost object is read: 15.7 s in one run.
+- `evacuate --dry-run` prints `loss=none` while the store that the replicas need is down. The real run fails, and loses nothing.
+- A site's loss gives up the log that only the store has, 394 MiB in one run. It can be exported.
+
+The checks can fail. Besides the faults above, they refused a raised LSN in a dry run's output, a deleted node with dropped commits, and an invented acknowledgement.
+The repository's 18 tests with doctored histories pass.
+
+### Changed tests
+
+The diffs from 03ad721 to 067d25bb were read, not run. No limit or timeout of a test that existed at 03ad721 became looser. Four tests that the earlier check had named are strict again, by f339ecbf.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| dc89c0ba | `test_postgres_starting_sender.py` expects no report of an idle replication client | An intended change. A client that receives data must still be reported |
+| 790ae745 | `LimitsTheCompressionInOneIteration` is deleted | Its limit is gone. A test of the change of codec replaces it |
+| e17ed1de | `IgnoresPayloadsThatImitateBatches` appends 3,900 bytes instead of 1,000 | As strict: the imitation must stay uncompressed |
+| 1c59d620 | Tests of `rejoin` first wait until the other standby is connected | Narrower: they no longer meet a rejoin before that by chance |
+| 0931f6c2 | A test of a diverged primary commits 24,000 rows instead of 100 | The same assertions. A timeline that ends before the status arrives is no longer met |
+| 2cbe1f03 | The campaign does not compare an old primary's last 1 MiB of WAL | Looser only with `--parallel-flush` |
+| b3153713 | The simulator destroys a domain only if each of its streams has database nodes in three | Narrower, in a mode that is new since 03ad721 |
+| d0e4d524 | The simulated store no longer damages a download of an intact object, and the mutant `offload_marker_before_loss` is deleted | Narrower, in a mode that is new since 03ad721 |
+
+### Not covered
+
+`--parallel-flush`, power loss, NFS, Amazon S3, backlogs of several streams at once, the limit of 64 runs, an emptied etcd with a backlog, the upgrade with a store, Patroni, logical slots,
+PostgreSQL 16 and 17, and more than four streams. The evacuation campaigns recorded writes only, and their commands reach every running node, so no site was cut off from the operator alone.
+
+## The earlier check
+
+It aimed at the changes since 9f9dde7: wait groups,
 fewer term confirmations, the TLS record layer, the WAL client, the loop pool, compression, and the controller's detection and readiness.
 **No loss and no wrong answer was found. One promise about `status` has become weaker.**
 
-## Method
+### Method
 
 Labs ran with `--tls --agents` and two standbys, on tmpfs, on 32 cores whose load average was 120 to 420. Each node, whatever its role, had 12 writers (3 in a second stream),
 a reader and a writer of large values. They used eight forms of a transfer with foreign keys, in bursts and with random cancels, and without TLS of their own.
@@ -31,7 +123,7 @@ The record holds each request's times and outcome.
 The PostgreSQL runs had 163 faults: 45 of primaries, 33 of log hosts, 23 of standbys and 14 of controllers (kill, wipe, freeze, partition),
 22 switchovers, 15 outages of all log hosts, and 11 tests of readiness. `walkv` had 46 faults and commands.
 
-## Results
+### Results
 
 - No check of the history failed. 20 GB of WAL were compared, with repetitions. Compression was active from c15416b on: in one sample a standby got 4.8 MB for 61 MB of this
   very compressible WAL. In the run that was inspected, lanes and forwarders had run on up to three threads each.
@@ -47,7 +139,7 @@ The checker can fail: it refused each of 11 doctored records, and with `confirm_
 Its first version also reported 29 failed writes as committed, because it took a terminated session's FATAL *after* ReadyForQuery for the transaction's error.
 The replies of 25 show that. Those of the first 4, from the same step, were not recorded. The corrected checker reported none.
 
-## Changed tests
+### Changed tests
 
 These diffs were read, not run: 6b7fce5, 7b0f8e1, a3cda2f, 58144ef, 8e961fa, 308bb59, facce3a and 37661bb. Other changes in them are as strict, or concern deleted behavior.
 
@@ -60,7 +152,7 @@ These diffs were read, not run: 6b7fce5, 7b0f8e1, a3cda2f, 58144ef, 8e961fa, 308
 | 6b7fce5 | `run_exchange` in `test_postgres_primary_reads.py` ignores an error | Slightly looser: the sealed half also passes if the exchange fails. The first half still needs a working one |
 | 37661bb | The slot test waits until a check has seen the slot | The same assertions. A failover before that check is untested |
 
-## Not covered
+### Not covered
 
 Real disks and power loss, faults of etcd with PostgreSQL, retention caps, archives, logical slots, two-phase commits on a healthy primary, Patroni, upgrades, overrides, the agents' HTTP answers,
 and PostgreSQL 16 and 17. With at most two streams, the scheduler's limits were never reached.
