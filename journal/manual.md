@@ -28,8 +28,8 @@ Before the pages of new features, README.md and docs/ went from 39,400 to 39,800
 
 A model with only the manual set up a cluster and answered ten questions of an operator. The set-up and the failover worked as written. It
 answered five questions, three in part, and two not reliably: the journal's size, for which three pages gave different figures, and the upgrade,
-whose steps were spread over six pages. Removing the certificates after a detach kept PostgreSQL from starting. Each of these now has one section.
-The test was not repeated.
+whose steps were spread over six pages. Removing the certificates after a detach kept PostgreSQL from starting. Each of these now has one section,
+which, with the new known issues, raised the count by about 3,000 words. The test was not repeated.
 
 One wrong guess: the set-up guide looked complete because a test runs its commands. It named neither the ports nor the module package that
 PostgreSQL 16 to 18 need, and listed the required settings after the command that checks them.
