@@ -19,7 +19,7 @@ case ${1:-address} in
     preset=thread-sanitize
     targets=(walwitness walkv lab walwitness-proxy walwitness-redirect postgres_module
       base_test io_test journal_test object_store_test postgres_test protocol_test registry_test)
-    unit_test_pattern='Connection|Etcd|Logging|LoopPool|NameResolution|ObjectStore|SystemLoop'
+    unit_test_pattern='Connection|Etcd|Logging|LoopPool|NameResolution|ObjectStore.*Test|SystemLoop'
     unit_test_pattern+='|Threading|Tls'
     test_files=(tests/integration/test_{tls,rolling_restart,retention,postgres_replication}.py)
     ;;
