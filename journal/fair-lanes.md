@@ -1,0 +1,74 @@
+# Overload, fairness and the cost of a commit on a lane
+
+These are model-run measurements on 32 vCPUs (AMD Zen 3), with synthetic PostgreSQL nodes on the same machine, TLS and compression. Runs last 3 to 8 s, and times
+are in ms. [The manual](../docs/performance.md#other-traffic) has the runs of 20 s.
+
+## The collapse in overload was the benchmark's
+
+With 3,200,000 commits/s offered, only 430,000 committed, and quiet streams had a p99 of 37 ms. The generator's queue is first in, first out, and gives up on a commit after 5 s.
+So it soon sent only commits that were almost 5 s old, and did not count their acknowledgements. It now reports those as `late_commits_per_s`. The same host then showed
+1,255,000 to 1,316,000, close to its peak at that time. The quiet primaries also shared their threads with the overloaded ones. With their own thread, their p99 was 19 to 22.
+
+## What a quiet stream waits for
+
+In overload, its median is about 2.7 groups: it waits for the lane's next batch, for the current write, and for its own. So the bound on a group decides, and it costs throughput.
+
+| Bound on a group | Thousand commits/s in overload | Quiet streams: p50 | p99 | Worst stream's p99 at 1,600,000 |
+|---|---|---|---|---|
+| **5 MiB** | 1,704 / 1,734 | 6.5 / 6.4 | 16 / 18 | 52 / 176 |
+| 2.5 MiB | 1,433 / 1,510 | 3.2 / 3.1 | 7.2 / 7.9 | 256 / 336 |
+| 1.25 MiB, with 7 and 21% steal time | 938 / 598 | 2.0 / 4.0 | 10 / 12 | |
+
+Their control has a p99 of 2.7. No bound meets the target of 1.5 times that, and half of the bound would put the peak of 1,600,000 out of reach, so it stays. Before
+[zero suppression](zero-suppression.md), the disk was the limit, and half of the bound seemed free: 1,261 against 1,234, in one run each. A smaller bound only while a quiet stream is present would pass the
+peak's benchmark, but every real host has such a stream. What would isolate it is a small write of its own beside the large one. The journal acknowledges batches strictly in sequence, so that was not built.
+
+| Other change | Effect |
+|---|---|
+| **A connection reads 64 KiB per iteration instead of 256** | Beside two bulk loads, the quiet streams' p99 was 5.2 / 6.2 instead of 6.4 / 6.5, with a control of 4.5 / 4.7. In overload, 19 instead of 22, in one run each |
+| A window of 512 KiB per stream instead of 4 MiB | An overloaded stream's wait moves from its lane (64 to 5.6) into its socket. The quiet streams gain nothing (20), and a distant native primary needs the window, so it stays |
+| Moving a busy stream to another lane | Not built. In these overloads the lanes were 55 to 60% busy, and all were alike. Closing the stream and opening it on another lane would drop its primary's and standbys' connections; [keeping them](loop-pool.md#options) needs every timer and batch to move |
+
+## A light load
+
+Where the CPU time goes at 100,000 commits/s without polling, in cores, from one profile:
+
+| Lanes: sending acknowledgements | Receiving | Sleeping and waking | User space | Forwarders: zstd | The rest | Writer |
+|---|---|---|---|---|---|---|
+| 1.1 | 0.4 | 0.8 | 1.2 | 0.8 | 0.6 | 0.4 |
+
+Each stream commits 2,500 times a second, and a group takes 0.3 ms, so most commits are a message and an acknowledgement of their own. On loopback, a send includes the
+peer's TCP input. **The sends, the receives and the writer alone take 1.9 cores, so the target of 2 is out of reach at this latency.** No function of ours has 1% of the lanes' time.
+
+| Variant | p50 | p99 | Cores |
+|---|---|---|---|
+| **Default** | 0.84 / 0.85 | 3.4 / 3.0 | 5.5 / 5.5 |
+| No polling, from another machine whose default had 5.4 to 5.8 cores | 0.93 / 0.81 / 0.81 | 3.1 / 3.0 / 3.0 | 5.8 / 5.5 / 5.0 |
+| No polling, and a thread reads its sockets at most every 150 µs | 0.96 / 0.95 | 3.3 / 3.3 | 4.8 / 5.1 |
+| Every 300 µs, and rounds of 600 µs before a thread splits | 1.04 / 1.02 | 4.1 / 4.1 | 4.3 / 4.3 |
+
+Each saved core costs latency, and the promise is a latency. At 800,000, reading every 150 µs saved 0.4 of 10.8 cores, with no visible change of latency. Its code is in the commit "Try reading
+a pooled thread's input at most every 150 us". `io_uring` was not tried: the time is in TCP and in wake-ups, not in entering the kernel.
+
+## 400 streams
+
+At 400,000 commits/s the lanes are 88% busy, at 22 µs per commit, and host and benchmark take 25 to 27 vCPUs. Their user space is a third of that, and flat: the retention policy is 3.5%, and the largest part, building batches, 6%.
+
+| Change | Effect |
+|---|---|
+| The benchmark's primaries get 12 threads | Its 8 were 92 to 97% busy. The worst stream's p99 was 56 and 432 with them, and 19 with 12 and without compression |
+| They answer the query for the postmaster's activity, as the module does | The host logs in every 15 s instead of every 2 s. Those logins took 1.1 of its cores, and 0.7 of the benchmark's |
+| A lane forwards for at most 10 streams per interval, and each waits at most 4 intervals | p99 13 instead of 20, 12.8 cores instead of 13.4, 0.46 bytes per byte instead of 0.49; the replicas' p99 lag is 44 instead of 28. One run each |
+| A tick covers 4 streams instead of 16, since each sends a query per standby | Not measured alone |
+
+With all of them, two runs had a p50 of 1.7 and 2.5, and a worst stream's p99 of 11 and 13. The target is 2.
+
+## Time slices
+
+Giving the benchmark's primaries the host's short slice raised the writer's time in the run queue from 8% to 14 to 18%, because equal slices do not preempt each other. With 100 µs for the
+writer, 200 for lanes and 400 for those primaries, it was 6% in the only traced run without steal time. `SCHED_FIFO` for the writer lowered the median at 800,000 commits/s from 1.2 to 1.1, and raised the p99 from 3.0 / 3.4 to 8.7 / 9.6.
+
+## Two witnesses
+
+At 600,000 commits/s on journals of 4 GiB, killing the owner gave gaps of 466 and 1,270 ms, and broke a slot. The benchmark has no controller, so the standbys wait for their owner, and 900 MB/s for 3 to 4.5 s
+is about that capacity. The cases now have 16 GiB. Freezing it for 2 s gave 25 and 53 ms.
