@@ -27,7 +27,7 @@ peak's benchmark, but every real host has such a stream. What would isolate it i
 |---|---|
 | **A connection reads 64 KiB per iteration instead of 256** | Beside two bulk loads, the quiet streams' p99 was 5.2 / 6.2 instead of 6.4 / 6.5, with a control of 4.5 / 4.7. In overload, 19 instead of 22, in one run each |
 | A window of 512 KiB per stream instead of 4 MiB | An overloaded stream's wait moves from its lane (64 to 5.6) into its socket. The quiet streams gain nothing (20), and a distant native primary needs the window, so it stays |
-| Moving a busy stream to another lane | Not built. In these overloads the lanes were 55 to 60% busy, and all were alike. Closing the stream and opening it on another lane would drop its primary's and standbys' connections; [keeping them](loop-pool.md#options) needs every timer and batch to move |
+| Moving a busy stream to another lane | Not built. In these overloads the lanes were 55 to 60% busy, and all were alike. It may matter under skew: with Zipf 1.0, two of three published runs had a worst stream's p99 of 21 and 38, which was not traced. Closing the stream and opening it on another lane would drop its primary's and standbys' connections; [keeping them](loop-pool.md#options) needs every timer and batch to move |
 
 ## A light load
 
@@ -71,4 +71,5 @@ writer, 200 for lanes and 400 for those primaries, it was 6% in the only traced 
 ## Two witnesses
 
 At 600,000 commits/s on journals of 4 GiB, killing the owner gave gaps of 466 and 1,270 ms, and broke a slot. The benchmark has no controller, so the standbys wait for their owner, and 900 MB/s for 3 to 4.5 s
-is about that capacity. The cases now have 16 GiB. Freezing it for 2 s gave 25 and 53 ms.
+is about that capacity. The cases now have 16 GiB. Freezing it for 2 s gave 25 and 53 ms. With 16 GiB, a kill gave 20, 31 and 70 ms, and the third run could no longer carry the load. Both hosts
+then write a backlog to never-written blocks of one disk, on which it is known to slow down, but no control separated that. Whether a gap lies at the fault or during the catch-up was not recorded.
