@@ -47,3 +47,22 @@ The faster lookup exposed a race: the lab listed an etcd member's PID after its 
 The work is about 1,100 CPU-minutes with an empty compiler cache (an estimate from the rates above), and 20 minutes have 640.
 The largest parts that can go are the three etcd members and the proxy of each lab, four builds of the same source, and
 `clang-tidy`, which has no cache.
+
+## More workers, on a machine without steal time
+
+The same type of machine, with under 0.3% steal time, built the release in under 3 minutes. A sample of 39 integration tests used 0.26 cores per
+worker there: the lab's Python commands 36%, etcd 20%, PostgreSQL 18% and pytest 11%. So on that machine the tests do mostly wait.
+
+| Run of the integration tests | Workers | Other work | Time | Failures |
+|---|---|---|---|---|
+| 03ad721, in CI | 12 | CI's own | 25 minutes | One: [an idle WAL sender counted as a client](bug-starting-sender-counts-as-client.md#an-idle-sender-counted-too) |
+| f339ecb | 28 | Builds, at a load of up to 180 | 17 minutes | One race in a test: it disabled a login before the witness had verified the other standby |
+| cee75ec | 24 | Builds and labs, at a load of up to 200 | 18 minutes | One race in a test: the witness ended a timeline before the client's status arrived |
+| 067d25b, in CI | 24 | CI's own, with an empty cache for the sanitizers | 13 minutes | None |
+
+All of `.ci/run -n 24` took 32 minutes on 067d25b, with the release build cached. The stages that start labs take 29 of them, in turn. `clang-tidy` ended after 23.
+
+Two checks depend on chance, because any change of the product changes what a simulated run does:
+
+- No seed up to 20,000 detected `fence_at_reconnect` on 067d25b. Seed 23,325 did, and one seed below 1,300 each with `--two-witnesses` and `--reuse-hosts`. It needs a scenario of its own.
+- `BackfillLoadTest.ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner` measured 2,924 ms against its limit of 2,800 on c511ebc, and has passed since cee75ec without a change that aimed at it. The cause was not traced.
