@@ -156,6 +156,24 @@ Mean microseconds per commit from `--wait-events`, in the run with an interval o
 The limit is the rate with no standby. What remains is about 200 µs per commit: the witness's write starts later than the primary's by a wakeup and a send, and its reply passes through the sender and a second wakeup of the backend.
 On the real disk, which both ends share, the rate is 0.78 to 0.83 of the limit ([figures](../docs/performance.md#parallel-flush)), and the target of 0.85 is missed.
 
+## One client, modelled disks, and the default path
+
+Ratios of commits/s on e73061d, in three alternating runs of only **4 s** per variant, so they are not published figures. The host was noisy, and no run is left out. The default path has the module in
+`session_preload_libraries`.
+
+| Disk, clients | Parallel flush: commits/s | Over no standby | Over `pg_receivewal` | Default path over `pg_receivewal` | Steal (%) |
+|---|---|---|---|---|---|
+| Real, 1 | 1,279/1,428/1,574 | | 1.62/1.34/1.40 | 1.41/1.16/1.16 | 0.2/0/0 |
+| Modelled 200 µs, 1 | 1,684/1,561/1,788 | 0.78/0.77/0.80 | 1.59/1.49/1.55 | 1.04/1.05/1.12 | 0/0/0 |
+| 200 µs, 16 | 3,138/16,426/17,279 | 0.68/0.84/0.84 | 0.72/1.52/1.54 | 1.26/0.96/1.05 | 16/0.4/0 |
+| 200 µs, 64 | 20,434/39,001/45,666 | 1.08/0.85/1.10 | 2.56/1.64/1.55 | 0.94/0.99/1.12 | 26/6.2/3.3 |
+| Modelled 800 µs, 1 | 612/826/549 | 0.90/0.92/0.66 | 1.81/1.79/1.52 | 1.17/1.02/1.05 | 0.9/0/0.9 |
+| 800 µs, 16 | 5,981/7,527/4,980 | 0.71/0.87/1.13 | 1.32/1.42/1.92 | 0.92/1.06/1.04 | 2.9/0/11 |
+| 800 µs, 64 | 23,219/26,583/14,071 | 0.89/0.88/0.65 | 1.59/1.63/1.18 | 0.94/0.89/1.03 | 5.3/0.1/15 |
+
+One client exceeds 1.3 times `pg_receivewal` in every run. A ratio above 1 over no standby is steal time, not a gain. The default path does not exceed `pg_receivewal` with 64 clients on the 800 µs disk, also in the run
+without steal time; the cause is not known.
+
 ## Tests so far
 
 1,000 simulator seeds with `--parallel-flush` lost 1,823 unflushed records and wrote back 6,753, with no violation. `postgres_campaign.py -- --parallel-flush` on PostgreSQL 15 had 55 failovers, 18 of them with two witnesses, and no violation.
