@@ -73,6 +73,34 @@ std::vector<FaultInjector::Fault> FaultInjector::list_network_faults() {
        [this](Node& node, Duration) {
          world_.get_fabric().reset_connections(node.machine, draw_peer(node).machine);
        }},
+      {"return of the primary after a seal", 1,
+       [this](Node& node, Duration) {
+         if (const Stream* stream = draw_stream(node)) return_primary_after_seal(*stream);
+       }},
+  };
+}
+
+/// Isolates the primary. Once its witness is sealed, it reaches that witness alone, and the
+/// controller stalls before it can apply the next term.
+void FaultInjector::return_primary_after_seal(const Stream& stream) {
+  constexpr Duration kIsolation = 4s;
+  const Node& primary = *cluster_.find_node(stream.record.active.primary.name);
+  const Node& witness = *cluster_.find_node(stream.record.active.witness.name);
+  for (const Node& other : cluster_.get_nodes()) {
+    if (&other != &primary && &other != &witness) block_link(other, primary, kIsolation);
+  }
+  RegistryServer& registry = world_.get_registry_server();
+  registry.set_partitioned(primary.machine, true);
+  schedule_undo(kIsolation, [&] { registry.set_partitioned(primary.machine, false); });
+  const uint64_t undo_id = next_undo_id_;
+  block_link(primary, witness, kIsolation);
+  world_.get_fabric().reset_connections(primary.machine, witness.machine);
+  on_controller_step_[&witness] = [this, undo_id](Node& controller) {
+    world_.schedule({}, [this, undo_id, process = controller.process] {
+      if (!run_undo(undo_id)) return;
+      process->pause();
+      schedule_undo(1s, [process] { process->resume(); });
+    });
   };
 }
 

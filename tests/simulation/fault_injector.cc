@@ -54,6 +54,9 @@ void FaultInjector::handle_step(Node& source, Node& target) {
   if (on_command_step_ && source.type == NodeType::kOperator) {
     world_.schedule({}, std::exchange(on_command_step_, {}));
   }
+  if (source.type == NodeType::kController) {
+    if (const auto entry = on_controller_step_.extract(&target)) entry.mapped()(source);
+  }
   if (!is_active_ || !random_.draw_bool(cluster_.get_scenario().triggered_fault_probability))
     return;
   trigger_fault(*random_.draw_element({&source, &target, &target, &draw_node()}),
@@ -141,9 +144,13 @@ void FaultInjector::block_link(const Node& source, const Node& target, Duration 
 
 void FaultInjector::schedule_undo(Duration duration, Task undo) {
   undo_tasks_[next_undo_id_] = std::move(undo);
-  world_.schedule(duration, [this, undo_id = next_undo_id_++] {
-    if (const auto entry = undo_tasks_.extract(undo_id)) entry.mapped()();
-  });
+  world_.schedule(duration, [this, undo_id = next_undo_id_++] { run_undo(undo_id); });
+}
+
+bool FaultInjector::run_undo(uint64_t undo_id) {
+  const auto entry = undo_tasks_.extract(undo_id);
+  if (entry) entry.mapped()();
+  return !entry.empty();
 }
 
 }  // namespace walwitness::simulation

@@ -50,6 +50,7 @@ class FaultInjector {
   Stream* draw_stream(const Node& node);
   void kill_node(Node& node, Duration downtime, bool is_power_lost);
   void remove_replica_slowly(const Stream& stream, Duration duration);
+  void return_primary_after_seal(const Stream& stream);
   void roll_back_unnoticed(Stream& stream);
   /// Cuts one listed witness off from the primary, so that the others alone receive the log.
   Node& delay_witness(const Stream& stream, Duration duration);
@@ -57,6 +58,8 @@ class FaultInjector {
   void block_link(const Node& source, const Node& target, Duration duration);
   /// Runs `undo` after `duration`, or in `heal` if that is earlier.
   void schedule_undo(Duration duration, Task undo);
+  /// Returns false if the task has already run.
+  bool run_undo(uint64_t undo_id);
 
   Cluster& cluster_;
   World& world_;
@@ -68,6 +71,8 @@ class FaultInjector {
   size_t triggered_fault_count_ = 0;
   /// Runs once, after the next step of an operator's command.
   Task on_command_step_;
+  /// Each runs once, after the next step that a controller takes on the node.
+  std::map<const Node*, std::function<void(Node& controller)>> on_controller_step_;
   std::map<uint64_t, Task> undo_tasks_;
   uint64_t next_undo_id_ = 0;
 };
