@@ -26,11 +26,16 @@ def run_as_server_user(*arguments: str | Path, directory: Path = Path("/")) -> s
     return result.stderr
 
 
-def fail_over(lab: PostgresLab) -> str:
-    """Kills HOME_NODE, and returns the new primary once the other standby is connected, if there is
-    one. Before that, a rejoin would rewind a copy of the data."""
+def replace_primary(lab: PostgresLab) -> str:
+    """Kills HOME_NODE, and returns the new primary as soon as there is one."""
     lab.kill_nodes(HOME_NODE)
-    primary = lab.wait_for_new_primary(HOME_NODE)
+    return lab.wait_for_new_primary(HOME_NODE)
+
+
+def fail_over(lab: PostgresLab) -> str:
+    """Like replace_primary, but waits until the other standby is connected, if there is one. Before
+    that, a rejoin would rewind a copy of the data."""
+    primary = replace_primary(lab)
     lab.wait_for_stream(
         "the other standby is connected",
         lambda entry: all(

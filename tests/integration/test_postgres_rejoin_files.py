@@ -6,7 +6,14 @@ import pytest
 
 from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
-from postgres_rejoin import fail_over, PROGRAM_NAMES, run_as_server_user, run_rejoin, wrap_programs
+from postgres_rejoin import (
+    PROGRAM_NAMES,
+    fail_over,
+    replace_primary,
+    run_as_server_user,
+    run_rejoin,
+    wrap_programs,
+)
 from postgres_stream import choose_address, choose_host
 from standalone_postgres import MODULE_PATH, POSTGRES_DIRECTORY
 from walwitness_lab.postgres_programs import give_to_server_user
@@ -33,7 +40,8 @@ def test_local_files_are_kept_and_those_of_the_primary_are_not_copied(
     start_postgres, server_directory, method
 ):
     lab, workload = start_postgres(*(["--replicas=1"] if method == "staged_rewind" else []))
-    primary = fail_over(lab)
+    # Only an interrupted rewind of the data itself, not of a copy, ends in a base backup.
+    primary = fail_over(lab) if method == "interrupted_rewind" else replace_primary(lab)
     directory = lab.get_data_directory(HOME_NODE)
     write_local_files(directory, "own")
     write_local_files(lab.get_data_directory(primary), "primary")

@@ -265,6 +265,22 @@ def test_old_primary_without_rewind_is_told_that_it_diverged(postgres_stream):
     )
 
 
+def test_diverged_status_after_the_end_of_a_timeline_does_not_move_the_slot(postgres_stream):
+    stream = postgres_stream.start_default(["standby", "archive"])
+    standby = stream.add_standby()
+    stream.commit_rows(100)
+    switch_lsn = stream.fail_over(standby)
+    stream.commit_rows(1)
+    client = stream.connect_replication()
+    client.execute(f"START_REPLICATION SLOT archive {format_lsn(stream.origin_lsn)} TIMELINE 1")
+    client.receive_wal(2**64)
+    assert client.connection.get_result().status == psycopg.pq.ExecStatus.COPY_IN
+    client.send_status(switch_lsn + 8, apply_lsn=switch_lsn + 8)
+    client.connection.put_copy_end()
+    assert client.finish_command() == ["2", format_lsn(switch_lsn)]
+    assert stream.get_slot("archive").slot.flush_lsn <= switch_lsn
+
+
 def test_exported_files_recover_a_base_backup(postgres_stream):
     stream = postgres_stream.start_default(["standby", "archive"])
     backup, standby = stream.copy_primary("backup"), stream.add_standby()
