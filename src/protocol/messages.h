@@ -354,9 +354,16 @@ struct Synchronize {
   bool is_forced = false;
   /// The offloaded log that a witness takes over with the slots.
   OffloadState offload;
+  /// The log above it can be on another branch than the objects of `base`, so a witness takes over
+  /// none of those.
+  std::optional<Lsn> verified_lsn;
+  /// With a claimed term: the witness copies nothing. It extends its log by the records that the
+  /// object store has from start_lsn on, at most to end_lsn, and serves them to the next primary.
+  bool should_load_offloaded_log = false;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
                     adapter_metadata, commit_lsn, archive, is_joining, should_skip_log,
-                    next_witness_address, is_forced, offload)
+                    next_witness_address, is_forced, offload, verified_lsn,
+                    should_load_offloaded_log)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are

@@ -49,7 +49,9 @@ struct PendingConfiguration {
   std::string cause;
   /// Random. Tells an attempt whether a claim with an unknown outcome was its own.
   uint64_t attempt_id = 0;
-  WALWITNESS_FIELDS(primary, witness, cause, attempt_id)
+  /// The lowest find_verified_lsn of this claim and the earlier ones on the active term.
+  std::optional<Lsn> verified_lsn;
+  WALWITNESS_FIELDS(primary, witness, cause, attempt_id, verified_lsn)
 };
 
 /// A term or an edit of a stream, for `walwitness history`. No decision depends on it.

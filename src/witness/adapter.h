@@ -108,6 +108,8 @@ class AdapterStream {
   /// Has term 0 until the first activation.
   virtual const Configuration& get_configuration() const = 0;
   virtual WitnessRole get_role() const = 0;
+  /// Returns true from a Synchronize::should_load_offloaded_log until the witness's own copy.
+  virtual bool has_loaded_offloaded_log() const { return false; }
   /// Returns the lowest position from which the log is stored without a gap.
   virtual Lsn get_start_lsn() const = 0;
   /// Returns the durable record boundary.
