@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/colocation.h"
+#include "protocol/database_traits.h"
 
 namespace walwitness {
 namespace {
@@ -300,7 +301,7 @@ Status ClusterState::check_feature_level(const Configuration& configuration,
   for (const auto& [name, host] : hosts_) {
     if ((host.node && !host.is_draining) || !host.streams.empty()) check_node(name);
   }
-  if (configuration.database == DatabaseKind::kNative) {
+  if (get_database_traits(configuration).embeds_client_library) {
     check_node(configuration.primary.name);
     for (const Member& replica : configuration.replicas) check_node(replica.name);
   }

@@ -1,6 +1,7 @@
 #include "operator/command.h"
 
 #include "base/check.h"
+#include "protocol/database_traits.h"
 #include "registry/feature_level.h"
 
 namespace walwitness {
@@ -13,7 +14,7 @@ constexpr int kMaxWitnessConflictCount = 8;
 
 Status check_parallel_flush(const ClusterState& cluster, const Configuration& configuration) {
   if (!configuration.has_parallel_flush) return {};
-  if (configuration.database == DatabaseKind::kNative) {
+  if (!get_database_traits(configuration).sends_after_flush) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--parallel-flush is for PostgreSQL; the primary of stream {} always sends "
                       "its log during its own flush",

@@ -1,6 +1,7 @@
 #include "base/check.h"
 #include "controller/placement/placement.h"
 #include "operator/commands.h"
+#include "protocol/database_traits.h"
 #include "protocol/override_term.h"
 
 namespace walwitness {
@@ -23,9 +24,9 @@ class CreateCommand final : public Command {
       return handle_error(status.error());
     }
     // Only a database that chooses its own system_id can have had a stream of another name.
-    const bool is_native = request_.database == DatabaseKind::kNative;
+    const bool has_own_system_id = get_database_traits(request_.database).has_own_system_id;
     const std::vector prefixes = {kNodeKeyPrefix, kDrainKeyPrefix, kLeaderKey, kControllerKeyPrefix,
-                                  kStreamKeyPrefix + (is_native ? request_.stream : "")};
+                                  kStreamKeyPrefix + (has_own_system_id ? "" : request_.stream)};
     read_cluster(cluster_, prefixes, [this](const Status& status) {
       if (!status) return handle_error(status.error());
       if (const Status built = build_configuration(); !built) return handle_error(built.error());
@@ -194,7 +195,7 @@ class CreateCommand final : public Command {
 
   /// Only a native primary serves from its first activation, and can take a mirror at once.
   void finish(Result<Configuration> result) {
-    if (!result || result->database != DatabaseKind::kNative) {
+    if (!result || !get_database_traits(*result).embeds_client_library) {
       return std::exchange(on_done_, {})(std::move(result));
     }
     match_witness_count(std::move(*result), [this](Configuration active) {

@@ -6,6 +6,7 @@
 
 #include "controller/maintenance/witness_rules.h"
 #include "controller/reconfiguration/status_snapshot.h"
+#include "protocol/database_traits.h"
 #include "protocol/override_term.h"
 
 namespace walwitness {
@@ -78,7 +79,7 @@ void RecordRecovery::query_registered_databases() {
 Configuration RecordRecovery::resolve_addresses() const {
   Configuration addressed = newest_;
   cluster_.refresh_addresses(addressed);
-  if (newest_.database == DatabaseKind::kNative) return addressed;
+  if (get_database_traits(newest_).embeds_client_library) return addressed;
   const std::vector<Member> stored_nodes = list_database_nodes(stored_.record.active);
   const auto keep_changed_address = [&](Member& target, const Member& newest) {
     const Member* stored = find_member(stored_nodes, newest.name);
@@ -107,17 +108,17 @@ void RecordRecovery::query_database(const Member& node) {
   if (!context_.nodes.has_driver(newest_.database)) {
     return record_failure(node.name, {ErrorCode::kInvalidArgument, "no driver for its database"});
   }
-  const bool is_native = newest_.database == DatabaseKind::kNative;
-  if (is_native) query_configuration(node, /*is_required=*/true);
+  const bool stores_configuration = get_database_traits(newest_).embeds_client_library;
+  if (stores_configuration) query_configuration(node, /*is_required=*/true);
   ++outstanding_count_;
-  auto on_status = [this, node, is_native](const Result<DatabaseStatus>& status) {
+  auto on_status = [this, node, stores_configuration](const Result<DatabaseStatus>& status) {
     const std::string& name = node.name;
     if (status) {
-      if (is_native && status->system_id == newest_.system_id && status->unusable_reason.empty() &&
-          !ignored_nodes_.contains(name)) {
+      if (stores_configuration && status->system_id == newest_.system_id &&
+          status->unusable_reason.empty() && !ignored_nodes_.contains(name)) {
         reports_[name].commit_position = status->commit_position;
       }
-      if (!is_native && status->promised_term > newest_.term) {
+      if (!stores_configuration && status->promised_term > newest_.term) {
         query_promised_term(node, status->promised_term);
       }
       database_terms_[name] = status->term;
@@ -250,7 +251,7 @@ Status RecordRecovery::check_newest_term() const {
         "{} has term={}, but no node has a configuration above term={}; start or "
         "restart the log host of that term, so that it registers; if it is lost, {}",
         node, term, newest_.term,
-        newest_.database == DatabaseKind::kNative
+        get_database_traits(newest_).embeds_client_library
             ? fmt::format(
                   "save the data of {0}, stop it, empty its data directory and pass --ignore {0}",
                   node)
@@ -279,7 +280,8 @@ Status RecordRecovery::check_newest_term() const {
 void RecordRecovery::write_node_records() {
   const Result<StreamRecord> record = build_record();
   if (!record) return finish(make_error(record.error()));
-  if (record->is_deleted || newest_.database == DatabaseKind::kNative) return write_record(*record);
+  if (record->is_deleted || get_database_traits(newest_).embeds_client_library)
+    return write_record(*record);
   for (const Member& member : list_database_nodes(resolve_addresses())) {
     const NodeRecord* stored = cluster_.find_node(member.name);
     if (!stored || stored->kind != NodeKind::kDatabase ||

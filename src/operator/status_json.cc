@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "operator/status_format.h"
+#include "protocol/database_traits.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness {
@@ -92,7 +93,7 @@ Json convert_stream(const StreamSummary& stream) {
           {"replicas", replicas},
           {"state", stream.state},
           {"is_known", stream.is_known},
-          {"database", active.database == DatabaseKind::kNative ? "native" : "postgres"},
+          {"database", get_database_traits(active).name},
           {"revision", active.revision},
           {"start_lsn", status.start_lsn.value},
           {"flush_lsn", status.flush_lsn.value},

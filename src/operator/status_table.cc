@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "operator/status_format.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/database_traits.h"
 #include "protocol/failover_policy.h"
 #include "protocol/position_format.h"
 
@@ -88,7 +89,7 @@ std::pair<std::string_view, std::string> describe_silent_primary(const StreamSum
   const Configuration& active = stream.record.active;
   const std::string silence = fmt::format("primary {} has been silent for {}", active.primary.name,
                                           format_duration(stream.status.primary_silence));
-  if (active.database == DatabaseKind::kNative) return {"commits nothing", silence};
+  if (!get_database_traits(active).can_be_asynchronous) return {"commits nothing", silence};
   if (is_marked_asynchronous(active) || stream.status.is_primary_asynchronous) {
     return {"can commit without its witness", silence + ", and was last seen asynchronous"};
   }
@@ -107,7 +108,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       add_note(label, text);
     }
     if (stream.status.is_primary_stalled &&
-        stream.record.active.database == DatabaseKind::kNative) {
+        !get_database_traits(stream.record.active).needs_login) {
       add_note("commits nothing", fmt::format("the disk of primary {} is full or hangs",
                                               stream.record.active.primary.name));
     }

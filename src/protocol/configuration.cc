@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "protocol/database_traits.h"
 
 namespace walwitness {
 
@@ -40,7 +41,7 @@ Status validate_configuration(const Configuration& configuration) {
                       configuration.stream, configuration.term, cause);
   };
   if (configuration.database > DatabaseKind::kPostgres) return refuse("unknown database kind");
-  if (configuration.has_parallel_flush && configuration.database == DatabaseKind::kNative) {
+  if (configuration.has_parallel_flush && !get_database_traits(configuration).sends_after_flush) {
     return refuse("has_parallel_flush is set for a native stream");
   }
   RETURN_IF_ERROR(validate_failure_domain(configuration.primary.failure_domain));

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/database_traits.h"
 #include "protocol/safety_fields.h"
 
 namespace walwitness {
@@ -35,7 +36,7 @@ void AsynchronyTracker::record_report(const Configuration& active, const std::st
 
 std::function<void(const DatabaseStatus&)> AsynchronyTracker::begin_probe(
     const Configuration& active) {
-  if (active.database == DatabaseKind::kNative) return [](const DatabaseStatus&) {};
+  if (!get_database_traits(active).can_be_asynchronous) return [](const DatabaseStatus&) {};
   is_probed_ = is_confirmed_;
   const bool may_remove =
       is_confirmed_ && reported_version_ == std::pair{active.term, active.revision};

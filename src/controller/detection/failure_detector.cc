@@ -1,6 +1,7 @@
 #include "controller/detection/failure_detector.h"
 
 #include "controller/maintenance/witness_rules.h"
+#include "protocol/database_traits.h"
 
 namespace walwitness {
 
@@ -8,7 +9,7 @@ FailureDetector::FailureDetector(const DetectionTimes& times, const Configuratio
                                  TimePoint start_time)
     : times_(times),
       term_(configuration.term),
-      has_slow_setup_(configuration.database != DatabaseKind::kNative),
+      has_slow_setup_(get_database_traits(configuration).needs_login),
       primary_incarnation_(configuration.primary.incarnation),
       witness_incarnation_(get_leading_witness(configuration).incarnation),
       start_time_(start_time) {}

@@ -5,6 +5,7 @@
 #include "controller/maintenance/witness_rules.h"
 #include "controller/placement/placement.h"
 #include "protocol/colocation.h"
+#include "protocol/database_traits.h"
 
 namespace walwitness {
 namespace {
@@ -153,7 +154,7 @@ bool StreamSupervisor::act_on_observations(const StoredStream& stream) {
   follow_record(stream);
   maintenance_.supervise_cluster_manager(stream.record.active);
   // Also during a reconfiguration, since waiting commits are why an operator overrides the module.
-  if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
+  if (get_database_traits(stream.record.active).can_be_asynchronous && supervision_.may_act &&
       stream.record.active.term != Term{} && !probe_permit_ &&
       (detector_.is_routine_probe_due(get_time()) || asynchrony_tracker_.is_probe_due())) {
     is_primary_contacted_ = is_primary_contacted_ || ++supervision_.first_contact_count <=

@@ -1,6 +1,7 @@
 #include "controller/maintenance/stream_maintenance.h"
 
 #include "base/logging.h"
+#include "protocol/database_traits.h"
 #include "protocol/log_gap.h"
 #include "protocol/safety_fields.h"
 
@@ -55,15 +56,15 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
   }
   if (status->is_primary_connected) maintain_archive(active, *status);
   if (status->has_prepared_removal) cancel_abandoned_removal(stream);
-  const bool is_native = active.database == DatabaseKind::kNative;
-  if (!is_native) track_connection(active.primary.name, status->is_primary_connected);
+  const bool stores_configuration = get_database_traits(active).embeds_client_library;
+  if (!stores_configuration) track_connection(active.primary.name, status->is_primary_connected);
   std::vector<Member> disconnected_nodes;
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
   for (const SlotStatus& slot : status->slots) {
     // A cluster manager connects a former primary that has not received the configuration. After a
     // data loss, a replica is usable only once the driver has verified its log. Another database's
     // driver can need the replica's connection for that.
-    if (!is_native) track_connection(slot.slot.replica, slot.is_connected);
+    if (!stores_configuration) track_connection(slot.slot.replica, slot.is_connected);
     const bool is_configured =
         slot.is_connected && !has_external_leader(active) &&
         !reconnected_nodes_.contains(slot.slot.replica) &&
@@ -143,7 +144,7 @@ void StreamMaintenance::resend_configuration(const Configuration& configuration,
   if (!permit) return;
   resend_backoff_.record_event(context.loop.get_time());
   for (const Member& node : nodes) {
-    const bool has_lock = configuration.database != DatabaseKind::kNative;
+    const bool has_lock = get_database_traits(configuration).needs_login;
     if (has_lock && !awaited_nodes_.insert(node.name).second) continue;
     auto on_applied = [this, permit, name = node.name](const Status& status) {
       awaited_nodes_.erase(name);

@@ -8,6 +8,7 @@
 #include "controller/placement/store_access.h"
 #include "controller/readiness/control_loss.h"
 #include "protocol/colocation.h"
+#include "protocol/database_traits.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"
 
@@ -61,7 +62,7 @@ void ReadinessMonitor::follow_record(const std::string& stream) {
   const Configuration& active = stored->record.active;
   outdated_hosts_.insert(active.witness.name);
   Stream& state = streams_[stream];
-  state.is_native = active.database == DatabaseKind::kNative;
+  state.needs_login = get_database_traits(active).needs_login;
   if (!stored->record.pending) {
     state.claim_time.reset();
   } else if (!state.claim_time) {
@@ -113,7 +114,7 @@ void ReadinessMonitor::record_host_status(const HostStatus& status) {
 
 void ReadinessMonitor::defer_inspections(const Configuration& active) {
   const auto stream = streams_.find(active.stream);
-  if (stream == streams_.end() || active.database == DatabaseKind::kNative) return;
+  if (stream == streams_.end() || !get_database_traits(active).needs_login) return;
   // A stream that is suspected again and again must still be inspected.
   if (get_time() < stream->second.resume_time + ReplicaMonitor::kInspectionInterval) return;
   stream->second.resume_time = get_time() + kDeferralDuration;
@@ -162,7 +163,7 @@ void ReadinessMonitor::start_due_rounds() {
     if (state.claim_time || now < state.resume_time) continue;
     for (auto& [name, replica] : state.replicas) {
       if (replica.get_due_time() > now) continue;
-      const bool may_log_in = !state.is_native && !replica.has_started();
+      const bool may_log_in = state.needs_login && !replica.has_started();
       if (may_log_in && ++first_contact_count > DatabaseDriver::kMaxFirstContactCount) continue;
       due_replicas.push_back(&replica);
     }

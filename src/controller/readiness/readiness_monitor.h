@@ -22,7 +22,7 @@ class ReadinessMonitor {
  private:
   struct Stream {
     Term term;
-    bool is_native = false;
+    bool needs_login = false;
     std::map<std::string, ReplicaMonitor> replicas;
     /// The listed witnesses whose last report showed that they cannot be sealed.
     std::set<std::string> stale_witnesses;

@@ -6,6 +6,7 @@
 #include "controller/placement/placement.h"
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
+#include "protocol/database_traits.h"
 #include "protocol/override_term.h"
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
@@ -25,7 +26,7 @@ Status check_releases(const ClusterState& cluster, const Configuration& base,
   for (const auto& [name, status] : snapshot.witnesses) {
     if (status) RETURN_IF_ERROR(cluster.check_node_release(name));
   }
-  if (base.database != DatabaseKind::kNative) return {};
+  if (!get_database_traits(base).embeds_client_library) return {};
   for (const auto& [name, status] : snapshot.databases) {
     if (status) RETURN_IF_ERROR(cluster.check_node_release(name));
   }
@@ -263,9 +264,10 @@ void Attempt::start_precopy() {
   Synchronize request = plan_synchronization(log, primary, max_bytes);
   request.term = base_.term;
 
-  const Lsn primary_lsn = rules_.synchronizes_by_replay() && primary != base_.primary.name
-                              ? snapshot_.find_database(primary)->replay_lsn
-                              : responses.at(primary).flush_lsn;
+  const Lsn primary_lsn =
+      get_database_traits(base_).synchronizes_by_replay && primary != base_.primary.name
+          ? snapshot_.find_database(primary)->replay_lsn
+          : responses.at(primary).flush_lsn;
   const bool is_primary_behind = commit_lsn - std::min(primary_lsn, commit_lsn) > max_bytes;
   const bool is_witness_new = !find_witness(base_, choice_.witness.name);
   const bool is_witness_behind =
@@ -313,7 +315,7 @@ bool Attempt::is_veto_possible() const {
   if (is_planned_and_serving() || request_.cause == Cause::kLinkFailed) return true;
   // Such a primary can still commit, but cannot promise a new term if the promotion fails. Only the
   // check shows whether a standby's disk is full too.
-  if (request_.cause == Cause::kPrimaryStalled && base_.database != DatabaseKind::kNative) {
+  if (request_.cause == Cause::kPrimaryStalled && get_database_traits(base_).needs_login) {
     return true;
   }
   return request_.is_primary_running && choice_.primary.name != base_.primary.name;
@@ -351,7 +353,7 @@ void Attempt::start_verification() {
   enter_step(Step::kVerify);
   action::CheckCandidate check{choice_.primary, choice_.witness.name, options_.request_timeout};
   is_checking_isolation_ = request_.cause == Cause::kLinkFailed && request_.may_promote &&
-                           !is_promotion && !rules_.has_slow_readiness_check();
+                           !is_promotion && !get_database_traits(base_).needs_login;
   if (is_checking_isolation_) {
     check.timeout = options_.isolation_check_timeout;
     check.other_hosts = list_other_zone_hosts();
@@ -499,8 +501,8 @@ void Attempt::record_seal(const event::NodeSealed& event) {
   } else {
     report_progress(fmt::format("cannot seal {}: {}", name, event.response.error().message));
     // The node is still finding the end of its log, which must not be dropped.
-    if (event.response.error().code == ErrorCode::kDataLoss && rules_.synchronizes_by_replay() &&
-        !find_witness(base_, name)) {
+    if (event.response.error().code == ErrorCode::kDataLoss &&
+        get_database_traits(base_).synchronizes_by_replay && !find_witness(base_, name)) {
       return send_seal(event.node, options_.request_timeout, false);
     }
   }
@@ -530,14 +532,14 @@ void Attempt::end_seal() {
   }
   amend_last_copy_response(snapshot_, primary, seal_responses_);
   // The term would start at lsn=0, and the witness would drop its log.
-  if (request_.policy.allow_data_loss && rules_.writes_without_term() &&
+  if (request_.policy.allow_data_loss && get_database_traits(base_).writes_without_term &&
       !seal_responses_.at(primary).is_log_intact) {
     return fail({ErrorCode::kHistoryDiverged, "the log of " + primary + " is not the stream's"},
                 primary);
   }
-  const Result<SealOutcome> outcome =
-      decide_log_end(base_, seal_responses_, snapshot_, request_.policy,
-                     {primary, rules_.writes_without_term(), request_.may_defer_backlog});
+  const Result<SealOutcome> outcome = decide_log_end(
+      base_, seal_responses_, snapshot_, request_.policy,
+      {primary, get_database_traits(base_).writes_without_term, request_.may_defer_backlog});
   if (!outcome) return fail(outcome.error());
   // Damage in the candidate's log shows only at its seal, or when a copy has failed.
   if (primary != base_.primary.name) {

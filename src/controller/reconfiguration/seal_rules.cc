@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/database_traits.h"
 
 namespace walwitness {
 namespace {
@@ -106,7 +107,7 @@ bool are_witnesses_current(const Configuration& base, const SealResponses& respo
 /// Returns kMaxLsn, or a position above which nothing was committed. A node that writes or copies
 /// log without a term can hold more, for example from a base backup, and cannot tell.
 Lsn find_commit_limit(const Configuration& base, const SealResponses& responses) {
-  if (base.database == DatabaseKind::kNative || !are_witnesses_current(base, responses)) {
+  if (!get_database_traits(base).writes_without_term || !are_witnesses_current(base, responses)) {
     return kMaxLsn;
   }
   return std::max(responses.at(find_longest_witness(base, responses)->name).flush_lsn,

@@ -24,7 +24,7 @@ struct SealPolicy {
 struct NextPrimary {
   /// Empty if it is not chosen yet.
   std::string name;
-  /// See DatabaseRules.
+  /// See DatabaseTraits.
   bool writes_without_term = false;
   /// If the primary stays, log that it alone holds may be dropped, because no host has space for
   /// it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "protocol/database_traits.h"
 
 namespace walwitness {
 namespace {
@@ -178,7 +179,7 @@ void SlotRequests::begin_resync(const BeginResync& request, Callback<BeginResync
   slot_table_.begin_resync(*slot, pinned_lsn);
   // Without a substitute, the replica's old state and the log from its slot are the second copy of
   // the database until it has a snapshot. Only a native reader moves its slot when it connects.
-  if (!dispensability && context_.metadata.configuration.database == DatabaseKind::kNative)
+  if (!dispensability && get_database_traits(context_.metadata.configuration).embeds_client_library)
     slot->flush_lsn = std::min(previous_lsn, pinned_lsn);
   log_info("stream {}: slot {} at flush_lsn={} is resyncing from pinned_lsn={}",
            context_.get_name(), replica, slot->flush_lsn, pinned_lsn);

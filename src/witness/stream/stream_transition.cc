@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "protocol/database_traits.h"
 #include "witness/stream/stream.h"
 
 namespace walwitness {
@@ -75,7 +76,8 @@ Result<SealResponse> Stream::make_seal_response(const Seal& request, Lsn record_
   const bool is_readable = is_log_end_readable(request.base);
   // Only a native node can combine the log behind the gap with that of other sources.
   const std::optional<LsnRange> gap = log_.find_gap({record_end_lsn, log_.get_end_lsn()});
-  const bool has_tail = !is_readable && gap && request.base.database == DatabaseKind::kNative;
+  const bool has_tail =
+      !is_readable && gap && get_database_traits(request.base).embeds_client_library;
   return SealResponse{.incarnation = identity_.incarnation,
                       .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
                                        is_readable && log_.get_end_lsn() >= metadata_.commit_lsn,
