@@ -167,10 +167,10 @@ class CreateCommand final : public Command {
   }
 
   void handle_error(const Error& error) {
-    Callback<void> give_up = [this, error](const Status&) {
+    Callback<void> fail_creation = [this, error](const Status&) {
       was_written_ ? withdraw_record(error) : finish(make_error(error));
     };
-    retry_or_fail(error, give_up);
+    retry_or_fail(error, fail_creation);
   }
 
   void withdraw_record(const Error& error) {

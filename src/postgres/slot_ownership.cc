@@ -44,14 +44,14 @@ void SlotOwnership::review_replica(const Member& replica, TimePoint now) {
   const auto [entry, is_new] = queries_.try_emplace(replica.name);
   NodeQuery& query = entry->second;
   const Slot* slot = find_slot(cluster_.get_stream().get_durable_slots(), replica.name);
-  bool has_news = false;
+  bool has_unchecked_position = false;
   for (StandbySession* session : sessions) {
     if (query.is_starting && slot && slot->state != SlotState::kBroken) {
       unverified_bytes_ =
           std::max(unverified_bytes_, session->get_checked_lsn().value_or(Lsn{}) - slot->flush_lsn);
     }
     if (now - query.answer_time >= kSessionTimeout) session->set_slot_limit(std::nullopt);
-    has_news |= session->has_unchecked_position();
+    has_unchecked_position |= session->has_unchecked_position();
   }
   if (query.connection && !query.connection->is_idle()) {
     if (now - query.request_time < kSessionTimeout) return;
@@ -59,7 +59,7 @@ void SlotOwnership::review_replica(const Member& replica, TimePoint now) {
                                                   format_duration(kSessionTimeout)));
   }
   const bool is_due = now - query.request_time >= kIdleQueryInterval;
-  if (!is_new && !is_due && !(has_news && query.connection)) return;
+  if (!is_new && !is_due && !(has_unchecked_position && query.connection)) return;
 
   AdapterStream& stream = cluster_.get_stream();
   if (!query.connection) {

@@ -11,7 +11,7 @@ namespace walwitness {
 namespace {
 
 /// After this many terms in a row in which a running primary did not commit, the fault is its own.
-constexpr int kMaxFutileTermCount = 3;
+constexpr int kMaxIneffectiveTermCount = 3;
 /// A command that has written a new stream still has to read the registry and place it.
 constexpr int kUnclaimedTimeoutFactor = 5;
 
@@ -176,7 +176,8 @@ bool StreamSupervisor::act_on_observations(const StoredStream& stream) {
   if (reconfiguration_ && reconfiguration_->may_claim_term()) return true;
   if (review_witnesses(stream) || is_suspected) return true;
   are_replicas_contacted_ = false;
-  if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) futile_term_count_ = 0;
+  if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout)
+    ineffective_term_count_ = 0;
   review_latency(stream);
   if (!reconfiguration_) review_placement(stream);
   if (!reconfiguration_) review_load(stream);
@@ -240,8 +241,8 @@ void StreamSupervisor::review_health(const StoredStream& stream, HostContact hos
   const bool is_committing =
       witness_policy_.get_monitor().has_healthy_witness(get_time(), leading_witness_.name);
   Diagnosis diagnosis = is_committing ? Diagnosis{} : detector_.diagnose(get_time(), host);
-  if (keeps_running_primary(diagnosis.cause) && futile_term_count_ == kMaxFutileTermCount &&
-      !has_external_leader(active)) {
+  if (keeps_running_primary(diagnosis.cause) &&
+      ineffective_term_count_ == kMaxIneffectiveTermCount && !has_external_leader(active)) {
     diagnosis.cause = Cause::kPrimaryFailed;
     diagnosis.is_primary_running = true;
   }
@@ -486,12 +487,12 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
     if (is_promotion) avoid_node(base.primary.name);
     if (result.attempt_id != 0) {
       if (cause == Cause::kLinkFailed && !is_promotion) avoid_node(get_leading_witness(base).name);
-      futile_term_count_ =
-          keeps_running_primary(cause) && !is_promotion ? futile_term_count_ + 1 : 0;
+      ineffective_term_count_ =
+          keeps_running_primary(cause) && !is_promotion ? ineffective_term_count_ + 1 : 0;
     }
   } else {
     if (reconfiguration_->may_claim_term()) retry_backoff_.record_event(get_time());
-    if (futile_term_count_ == kMaxFutileTermCount) futile_term_count_ = 0;
+    if (ineffective_term_count_ == kMaxIneffectiveTermCount) ineffective_term_count_ = 0;
     if (result.attempt_id != 0) {
       log_warning("{}", result.summary);
     } else if (result.configuration.error().code != ErrorCode::kConflict ||

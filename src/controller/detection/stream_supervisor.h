@@ -95,7 +95,7 @@ class StreamSupervisor {
   Backoff placement_backoff_;
   std::map<std::string, Backoff> avoided_nodes_;
   /// Terms in a row that kept the primary, because it reached no witness or did not serve.
-  int futile_term_count_ = 0;
+  int ineffective_term_count_ = 0;
   std::string last_blocking_reason_;
   TimePoint last_blocking_reason_time_;
   Lifetime probe_lifetime_;

@@ -151,7 +151,7 @@ void Attempt::review_snapshot() {
   const bool awaits_primary =
       may_be_switchover() && !snapshot_.databases.contains(base_.primary.name);
   const Duration primary_delay = switchover_rules_.get_primary_timeout() - get_step_duration();
-  set_timer(std::max(options_.straggler_timeout, awaits_primary ? primary_delay : Duration{}));
+  set_timer(std::max(options_.late_response_timeout, awaits_primary ? primary_delay : Duration{}));
 }
 
 void Attempt::repeat_probe() {
@@ -520,7 +520,7 @@ void Attempt::review_seal() {
   const bool has_answered = std::ranges::any_of(awaited_nodes_, [&](const std::string& other) {
     return snapshot_.databases.contains(other) || snapshot_.witnesses.contains(other);
   });
-  has_answered ? set_timer(options_.straggler_timeout) : end_seal();
+  has_answered ? set_timer(options_.late_response_timeout) : end_seal();
 }
 
 void Attempt::end_seal() {

@@ -8,7 +8,7 @@ Notification::Notification(const ControlContext& context, const Configuration& c
                            Task on_done)
     : context_(context),
       on_done_(std::move(on_done)),
-      straggler_timer_(context.loop.create_timer([this] { finish(); })) {
+      late_response_timer_(context.loop.create_timer([this] { finish(); })) {
   // The witnesses are first, so that they are likely to accept the primary's first connection.
   for (const Member& witness : list_witnesses(configuration)) {
     send_configuration(witness, configuration, witness.name == configuration.witness.name);
@@ -27,7 +27,7 @@ void Notification::send_configuration(const Member& node, const Configuration& c
     if (!status) log_debug("cannot send a configuration to {}: {}", name, status.error());
     if (is_required && --required_count_ == 0) {
       serving_time_ = context_.loop.get_time();
-      straggler_timer_->start(context_.options.straggler_timeout);
+      late_response_timer_->start(context_.options.late_response_timeout);
     }
     if (--outstanding_count_ == 0) finish();
   };
@@ -37,7 +37,7 @@ void Notification::send_configuration(const Member& node, const Configuration& c
 
 void Notification::finish() {
   lifetime_.reset();
-  straggler_timer_->cancel();
+  late_response_timer_->cancel();
   std::exchange(on_done_, {})();
 }
 

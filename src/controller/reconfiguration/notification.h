@@ -9,7 +9,7 @@ namespace walwitness {
 class Notification {
  public:
   /// `on_done` runs once the primary and the witness have answered, and the other members have
-  /// answered or had the straggler timeout. It may destroy the notification.
+  /// answered or exceeded late_response_timeout. It may destroy the notification.
   Notification(const ControlContext& context, const Configuration& configuration, Task on_done);
 
   /// When the later of the primary and the witness answered.
@@ -24,7 +24,7 @@ class Notification {
   size_t outstanding_count_ = 0;
   size_t required_count_ = 0;
   TimePoint serving_time_;
-  std::unique_ptr<Timer> straggler_timer_;
+  std::unique_ptr<Timer> late_response_timer_;
   Lifetime lifetime_;
 };
 

@@ -42,7 +42,7 @@ bool is_planned(Cause cause);
 struct ReconfigurationOptions {
   Duration probe_timeout = std::chrono::seconds(1);
   /// How long a step that could proceed still waits for the remaining nodes.
-  Duration straggler_timeout = std::chrono::milliseconds(100);
+  Duration late_response_timeout = std::chrono::milliseconds(100);
   /// Timeout of a Seal, Synchronize or ApplyConfiguration request.
   Duration request_timeout = std::chrono::seconds(3);
   /// A copy fails if the node's flush_lsn does not advance for this long.
