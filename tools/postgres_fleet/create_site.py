@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from topology import ROLES, ZONES, Service, Topology
+from topology import ROLES, STORE_IDENTITY, ZONES, Service, Topology
 
 TEMPLATE_STATEMENTS = """CREATE ROLE walwitness LOGIN REPLICATION
 CREATE ROLE walwitness_admin LOGIN SUPERUSER
@@ -53,6 +53,8 @@ def create_certificates(topology: Topology, runtime_directory: Path, output_path
         create_identities([], ["operator:admin"])
         etcd_hosts = [service.address for service in topology.list_services("control")]
         create_identities([*etcd_hosts, "127.0.0.1"], ["etcd:cluster"])
+        if store_hosts := [service.address for service in topology.list_services("store")]:
+            create_identities(store_hosts, [STORE_IDENTITY])
         for service in topology.services:
             flags = ["--postgres-node"] if service.role == "database" else []
             if identities := topology.list_identities(service):

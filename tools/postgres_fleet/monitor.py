@@ -87,6 +87,7 @@ def sample_machine() -> dict[str, float]:
         "disk_percent": max((int(disk[12]) / 10 for disk in disks), default=0),
         "written_megabytes": max((int(disk[9]) * 512 / 1e6 for disk in disks), default=0),
         "sent_megabytes": max(int(line.split(":")[1].split()[8]) for line in interface_lines) / 1e6,
+        "received_megabytes": max(int(x.split(":")[1].split()[0]) for x in interface_lines) / 1e6,
         "accept_count": int(tcp["PassiveOpens"]),
         "connect_count": int(tcp["ActiveOpens"]),
     }

@@ -6,8 +6,10 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
+import backlog
 import clients
 import databases
+import object_store
 import operations
 import services
 from machine import Machine
@@ -32,6 +34,12 @@ ACTIONS: dict[str, tuple[Callable[..., None], dict[str, object]]] = {
     "load": (clients.run_load, {"label": str, "rate": 4000.0, "seconds": 30.0}),
     "stop-load": (clients.stop_load, {"label": str}),
     "verify": (clients.verify_commits, {"plant_loss": False}),
+    "start-store": (object_store.start_store, {"program": Path, "drive_directory": Path}),
+    "create-bucket": (object_store.create_bucket, {}),
+    "enable-segment-checksums": (backlog.enable_segment_checksums, {}),
+    "load-wal-sample": (backlog.load_wal_sample, {"wal": Path}),
+    "write-wal": (backlog.write_wal, {"label": str, "megabytes_per_second": float, "seconds": int}),
+    "record-backlog": (backlog.record_backlog, {"seconds": float}),
     "collect": (services.collect_logs, {"output_directory": Path, "all_logs": False}),
 }
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from databases import signal_database
 from machine import Machine
+from object_store import get_store_environment, list_store_flags
 from topology import Database, Service, format_stream_name, get_agent_port
 
 
@@ -60,8 +61,9 @@ def start_log_host(machine: Machine, service: Service, capacity: str, tmpfs: Pat
         command += [f"{prefix}listen={machine.listen_address}:{port}"]
         command += [f"{prefix}advertise={machine.address}:{port}"]
     command += [f"--data-directory={machine.work_directory}/journal", f"--capacity={capacity}"]
-    command += [f"--runtime-directory={tmpfs / name}"]
-    machine.start_process("log_host", command, machine.get_environment(identity))
+    command += [f"--runtime-directory={tmpfs / name}", *list_store_flags(machine)]
+    environment = machine.get_environment(identity) | get_store_environment(machine)
+    machine.start_process("log_host", command, environment)
 
 
 def start_controller(machine: Machine, cpu_list: str, delay_seconds: float = 0) -> None:

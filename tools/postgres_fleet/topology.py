@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ZONES = ("home", "east", "west")
-ROLES = ("control", "log_host", "database", "client", "operator")
+ROLES = ("control", "log_host", "database", "client", "operator", "store")
+STORE_IDENTITY = "witness:object-store"
 
 
 @dataclass(frozen=True)
