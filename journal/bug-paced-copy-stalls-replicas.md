@@ -40,3 +40,16 @@ stream's paced copies wait for each other. No format or protocol changes.
 ## Tests
 
 `BackfillLoadTest` and `PacedReadTest` in `host_load_test.cc`. Each of the four changes, removed alone, fails one of them.
+
+## The floor did not apply to backfilled log
+
+`BackfillLoadTest` once measured a lag of 2,924 ms against its limit of 2,800. With 176 other seeds and times of the crash, the median was 2,138 and the worst 2,832. In that run one
+replica got nothing for 700 ms.
+
+1. A reader's floor came from the appends to the journal log that it reads. A backfilled run has none once it is complete, so its readers fell to the lowest background rate
+   until their lag reached half of the cap, from which they are not paced. The floor now follows the stream's head.
+2. A read that was submitted just below that lag stayed paced, and the other streams' unpaced reads kept the queue depth above its limit. They no longer count against a floor.
+3. A reader behind its floor got more reads of 64 KiB, each after a further 1 MiB of debt, which is 200 ms of this log. It now gets reads of 256 KiB first.
+
+Together, over 100 seeds, the median is 1,754 ms and the worst 2,044, of which 1,500 are the outage. The catch-up takes 3.4 s instead of 9.1, and the longest commit is
+unchanged at 23 to 54 ms. The three were not measured separately.

@@ -65,4 +65,4 @@ All of `.ci/run -n 24` took 32 minutes on 067d25b, with the release build cached
 Two checks depend on chance, because any change of the product changes what a simulated run does:
 
 - No seed up to 20,000 detected `fence_at_reconnect` on 067d25b. Seed 23,325 did, and one seed below 1,300 each with `--two-witnesses` and `--reuse-hosts`. It needs a scenario of its own.
-- `BackfillLoadTest.ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner` measured 2,924 ms against its limit of 2,800 on c511ebc, and has passed since cee75ec without a change that aimed at it. The cause was not traced.
+- `BackfillLoadTest.ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner` measured 2,924 ms against its limit of 2,800 on c511ebc, and has passed since cee75ec without a change that aimed at it. [Its cause](bug-paced-copy-stalls-replicas.md#the-floor-did-not-apply-to-backfilled-log) was found later.

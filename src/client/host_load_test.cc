@@ -101,6 +101,7 @@ TEST_F(BackfillLoadTest, ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner) {
   world_.run_for(1500ms);
   start_host(get_owner());
 
+  const TimePoint restart_time = world_.get_time();
   Duration max_replica_delay{};
   poll_until([&] {
     Duration delay{};
@@ -110,6 +111,7 @@ TEST_F(BackfillLoadTest, ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner) {
   });
   // The throttle begins at 3 s.
   EXPECT_LT(max_replica_delay / 1ms, 2800);
+  EXPECT_LT((world_.get_time() - restart_time) / 1ms, 6000);
   for (const LoadStream& load : loads_) EXPECT_LT(load.max_commit_delay / 1ms, 200);
 }
 

@@ -80,7 +80,7 @@ BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t
                                                 std::span<const IndexEntry> entries) {
   const Segment& segment = context_.catalog.get_segment(request.segment_id);
   const bool is_dense = request.density >= kHighDensity;
-  const uint64_t read_bytes = budget_.get_read_bytes();
+  const uint64_t read_bytes = budget_.get_read_bytes(request.consumer);
   uint64_t begin = is_dense ? offset / read_bytes * read_bytes : align_down(offset);
   uint64_t limit = std::min<uint64_t>(begin + read_bytes, segment.data_bytes);
   if (!request.bypasses_cache) {

@@ -13,6 +13,7 @@ constexpr Duration kWindow = milliseconds(50);
 constexpr Duration kReaderTimeout = milliseconds(1000);
 /// A batch can wait for the reads before it, so they are as small as the rate allows.
 constexpr uint64_t kSmallReadBytes = 64 * kKiB;
+constexpr uint64_t kLargeReadBytes = 256 * kKiB;
 constexpr double kMaxRateOfSmallReads = 128.0 * kMiB;
 /// The fixed cost of an operation, as the bytes that a device transfers in that time.
 constexpr double kOperationOverheadBytes = 16.0 * kKiB;
@@ -79,8 +80,14 @@ bool IoBudget::has_recent_append() const {
   return last_append_time_ && loop_.get_time() - *last_append_time_ < kIdleDelay;
 }
 
-uint64_t IoBudget::get_read_bytes() const {
-  if (!has_recent_append()) return 4 * kSmallReadBytes;
+uint64_t IoBudget::get_read_bytes(Consumer consumer) const {
+  // A reader that is behind its floor needs more bytes in flight, and one large read costs the
+  // device less than several small ones.
+  const auto [priority, floor_tokens] = get_rank(consumer);
+  if (!has_recent_append() || priority == ReadPriority::kForeground ||
+      floor_tokens >= kLargeReadBytes) {
+    return kLargeReadBytes;
+  }
   return rate_.get_bytes_per_second() > kMaxRateOfSmallReads ? 2 * kSmallReadBytes
                                                              : kSmallReadBytes;
 }
@@ -99,6 +106,9 @@ IoBudget::Queues::iterator IoBudget::admit_operation() {
   const bool is_idle = !has_recent_append();
   const bool has_tokens =
       tokens_ > 0 && running_bytes < rate_.get_bytes_per_second() * kDepthSeconds;
+  // Otherwise foreground reads that never pause would keep a reader from its floor.
+  const double min_floor_tokens =
+      static_cast<double>(running_bytes_ - foreground_bytes_) * kFloorTokensPerRunningByte;
   auto queue = queues_.upper_bound(last_consumer_);
   for (size_t count = queues_.size(); count > 0; --count, ++queue) {
     if (queue == queues_.end()) queue = queues_.begin();
@@ -106,8 +116,7 @@ IoBudget::Queues::iterator IoBudget::admit_operation() {
     const auto found = readers_.find(queue->first);
     Reader* reader = found == readers_.end() ? nullptr : &found->second;
     if (is_idle || (reader && reader->priority == ReadPriority::kForeground)) return queue;
-    const bool has_floor =
-        reader && reader->floor_tokens > running_bytes * kFloorTokensPerRunningByte;
+    const bool has_floor = reader && reader->floor_tokens > min_floor_tokens;
     if (!has_floor && !has_tokens) continue;
     // The floor counts against the rate, but leaves no debt.
     if (tokens_ > 0) tokens_ -= static_cast<double>(operation.size) + kOperationOverheadBytes;
@@ -137,8 +146,12 @@ void IoBudget::start_operations() {
     window_.transferred_bytes += operation.size;
     queued_bytes_ -= operation.size;
     running_bytes_ += operation.size;
+    const uint64_t foreground_size =
+        get_rank(last_consumer_).first == ReadPriority::kForeground ? operation.size : 0;
+    foreground_bytes_ += foreground_size;
     ++running_count_;
-    operation.start([this, size = operation.size] {
+    operation.start([this, size = operation.size, foreground_size] {
+      foreground_bytes_ -= foreground_size;
       running_bytes_ -= size;
       --running_count_;
       start_operations();
@@ -149,7 +162,7 @@ void IoBudget::start_operations() {
 void IoBudget::record_append(LogId log_id, uint64_t size) {
   last_append_time_ = loop_.get_time();
   for (auto entry = readers_.lower_bound({log_id, 0});
-       entry != readers_.end() && entry->first.log_id == log_id; ++entry) {
+       entry != readers_.end() && entry->first.target_log_id == log_id; ++entry) {
     if (entry->first.is_log_reader()) window_.appended_log_bytes += size;
     Reader& reader = entry->second;
     if (reader.priority != ReadPriority::kGuaranteed) continue;

@@ -14,8 +14,11 @@ struct Consumer {
   static constexpr uint32_t kCompactionCursor = 100;
   static constexpr uint32_t kScrubCursor = 101;
 
-  LogId log_id;
+  /// The log on whose appends the consumer must gain.
+  LogId target_log_id;
   uint32_t cursor = 0;
+  /// The log that it reads, to which `cursor` belongs.
+  LogId source_log_id;
   bool is_log_reader() const { return cursor < kCompactionCursor; }
   friend auto operator<=>(const Consumer&, const Consumer&) = default;
 };
@@ -28,7 +31,7 @@ inline constexpr LogId kCompactionLogId{UINT64_MAX};
 /// Without recent appends, and for ReadPriority::kForeground, only the queue depth is limited.
 /// Otherwise an operation starts when the token bucket of BackgroundRate allows it, at the lowest
 /// queue depth that sustains that rate. A reader with ReadPriority::kGuaranteed has a second
-/// bucket, which gets min_catch_up_ratio times what its log appends.
+/// bucket, which gets min_catch_up_ratio times what its target log appends.
 class IoBudget {
  public:
   /// Starts the I/O, and calls its argument when that has ended.
@@ -53,7 +56,7 @@ class IoBudget {
   /// `consumer` has received `size` bytes of its log, from the device or from a cache.
   void record_delivery(Consumer consumer, uint64_t size);
   /// Returns the size of the reads to submit, a power of two.
-  uint64_t get_read_bytes() const;
+  uint64_t get_read_bytes(Consumer consumer) const;
   uint64_t get_queued_bytes() const { return queued_bytes_; }
   /// Returns true if the pacing keeps readers from gaining on their logs.
   bool is_starving_readers() const { return has_recent_append() && rate_.is_starving_readers(); }
@@ -96,6 +99,8 @@ class IoBudget {
   uint64_t queued_bytes_ = 0;
   uint64_t running_count_ = 0;
   uint64_t running_bytes_ = 0;
+  /// The part of running_bytes_ that has ReadPriority::kForeground.
+  uint64_t foreground_bytes_ = 0;
   double tokens_ = 0;
   TimePoint refill_time_;
   std::optional<TimePoint> last_batch_time_;

@@ -19,12 +19,12 @@ class IoBudgetTest : public testing::Test {
   static constexpr Duration kBatchInterval = 500us;
 
   void submit_read() {
-    budget_.record_reader({LogId{1}}, priority_);
-    budget_.submit({LogId{1}}, kReadBytes, kReadBytes, [this](Task on_finished) {
+    budget_.record_reader(consumer_, priority_);
+    budget_.submit(consumer_, kReadBytes, kReadBytes, [this](Task on_finished) {
       read_times_.push_back(world_.get_time());
       world_.schedule(read_latency_, [this, on_finished] {
         read_bytes_ += kReadBytes;
-        budget_.record_delivery({LogId{1}}, kReadBytes);
+        budget_.record_delivery(consumer_, kReadBytes);
         on_finished();
         submit_read();
       });
@@ -55,6 +55,7 @@ class IoBudgetTest : public testing::Test {
 
   simulation::World world_;
   IoBudget budget_{world_.add_machine("host").start_process().get_loop(), {}};
+  Consumer consumer_{LogId{1}};
   ReadPriority priority_ = ReadPriority::kBackground;
   Duration undisturbed_latency_ = 600us;
   Duration read_latency_ = 500us;
@@ -96,6 +97,40 @@ TEST_F(IoBudgetTest, KeepsTheMinimumRatioForAGuaranteedLog) {
   priority_ = ReadPriority::kGuaranteed;
   start_reads();
   EXPECT_NEAR(run_appends(500, 10ms), 625, 20);
+}
+
+TEST_F(IoBudgetTest, KeepsTheMinimumRatioInALogThatAnotherContinues) {
+  consumer_.source_log_id = LogId{2};
+  priority_ = ReadPriority::kGuaranteed;
+  start_reads();
+  EXPECT_NEAR(run_appends(500, 10ms), 625, 20);
+}
+
+TEST_F(IoBudgetTest, KeepsTheMinimumRatioBesideForegroundReads) {
+  const std::function<void()> submit_foreground_read = [&] {
+    budget_.record_reader({LogId{2}}, ReadPriority::kForeground);
+    budget_.submit({LogId{2}}, 5 * kMiB / 2, 0, [&](const Task& on_finished) {
+      world_.schedule(read_latency_, [&, on_finished] {
+        submit_foreground_read();
+        on_finished();
+      });
+    });
+  };
+  submit_foreground_read();
+  undisturbed_latency_ = 100ms;
+  run_appends(100, 10ms);
+  priority_ = ReadPriority::kGuaranteed;
+  start_reads();
+  EXPECT_GE(run_appends(100, 10ms), 120);
+}
+
+TEST_F(IoBudgetTest, GivesLargeReadsToAReaderBehindItsFloor) {
+  run_appends(1, 0ms);
+  const uint64_t paced_bytes = budget_.get_read_bytes(consumer_);
+  budget_.record_reader(consumer_, ReadPriority::kGuaranteed);
+  EXPECT_EQ(budget_.get_read_bytes(consumer_), paced_bytes);
+  budget_.record_append(LogId{1}, kMiB);
+  EXPECT_GT(budget_.get_read_bytes(consumer_), paced_bytes);
 }
 
 TEST_F(IoBudgetTest, NeverPacesTheForeground) {

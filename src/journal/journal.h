@@ -44,8 +44,9 @@ enum class ReadPriority : uint8_t {
 class RetainedLog : public LogStore {
  public:
   virtual void set_retention_class(RetentionClass retention) = 0;
-  /// Applies to the following reads.
-  virtual void set_read_priority(ReadPriority priority) = 0;
+  /// Applies to the following reads. Their reader must gain on the appends to `target_log`, which
+  /// is this log, or the one of the same journal that continues it.
+  virtual void set_read_priority(ReadPriority priority, const RetainedLog& target_log) = 0;
   /// Returns the position up to which the journal has asked for a release, because it is running
   /// out of segments, and clears it. Returns 0 if it has not asked.
   virtual Lsn take_eviction_lsn() = 0;
@@ -85,8 +86,8 @@ struct JournalOptions {
   Duration compaction_delay = std::chrono::seconds(5);
   /// The p99 of commits against which reads and compaction are paced.
   Duration latency_objective = std::chrono::milliseconds(2);
-  /// A reader with ReadPriority::kGuaranteed gets this multiple of its log's append rate, even if
-  /// that slows commits. At 1 or less it may never catch up. At most kMaxCatchUpRatio.
+  /// A reader with ReadPriority::kGuaranteed gets this multiple of its target log's append rate,
+  /// even if that slows commits. At 1 or less it may never catch up. At most kMaxCatchUpRatio.
   double min_catch_up_ratio = 1.25;
   /// The device is stalled while a write has been in flight for this long.
   Duration stall_timeout = std::chrono::seconds(5);

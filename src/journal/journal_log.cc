@@ -125,6 +125,11 @@ void JournalLog::set_retention_class(RetentionClass retention) {
   shared_->retention.store(retention, std::memory_order_relaxed);
 }
 
+void JournalLog::set_read_priority(ReadPriority priority, const RetainedLog& target_log) {
+  read_priority_ = priority;
+  target_log_id_ = dynamic_cast<const JournalLog&>(target_log).get_id();
+}
+
 Lsn JournalLog::take_eviction_lsn() {
   return shared_->eviction_lsn.load() == Lsn{} ? Lsn{} : shared_->eviction_lsn.exchange({});
 }
@@ -212,6 +217,7 @@ void JournalLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) 
                             is_sequential,
                             false,
                             read_priority_,
+                            target_log_id_,
                             lane_.get_durable_sequence()};
   lane_.get_port().submit_read(
       lane_, request,

@@ -31,7 +31,7 @@ class JournalLog final : public RetainedLog {
   void flush(Callback<void> on_done) override;
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
   void set_retention_class(RetentionClass retention) override;
-  void set_read_priority(ReadPriority priority) override { read_priority_ = priority; }
+  void set_read_priority(ReadPriority priority, const RetainedLog& target_log) override;
   Lsn take_eviction_lsn() override;
 
   /// Queues the log's last mutation.
@@ -77,6 +77,7 @@ class JournalLog final : public RetainedLog {
   /// The batch that made it durable, or UINT64_MAX until then.
   uint64_t truncation_sequence_ = 0;
   ReadPriority read_priority_ = ReadPriority::kBackground;
+  std::optional<LogId> target_log_id_;
   std::deque<FlushWaiter> flush_waiters_;
   std::array<Cursor, 4> cursors_;
   uint64_t read_count_ = 0;

@@ -40,7 +40,8 @@ void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
   if (read->entries.empty()) return on_done(std::move(*read));
 
   const bool is_compaction = request.cursor == Consumer::kCompactionCursor;
-  const Consumer consumer{is_compaction ? kCompactionLogId : request.range.log_id, request.cursor};
+  const LogId log_id = is_compaction ? kCompactionLogId : request.range.log_id;
+  const Consumer consumer{request.target_log_id.value_or(log_id), request.cursor, log_id};
   budget_.record_reader(consumer, request.priority);
   const Lsn end_lsn = read->range.end_lsn;
   block_cache_.read_payloads(
@@ -67,7 +68,8 @@ void RangeReader::read_ahead(const ReadRequest& request, Lsn begin_lsn) {
               request.cursor,
               false,
               true,
-              request.priority},
+              request.priority,
+              request.target_log_id},
              [](const Result<RawRead>&) {});
 }
 

@@ -13,6 +13,8 @@ struct ReadRequest {
   bool is_sequential = false;
   bool is_read_ahead = false;
   ReadPriority priority = ReadPriority::kBackground;
+  /// See RetainedLog::set_read_priority. The default is the log of `range`.
+  std::optional<LogId> target_log_id;
   /// The catalog must have this batch.
   uint64_t sequence = 0;
 };

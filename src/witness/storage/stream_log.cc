@@ -347,7 +347,7 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
   const uint64_t read_id = ++last_read_id_;
   pending_reads_[read_id] = {extent->run_id, std::move(on_done), loop_.get_time()};
   const Run& run = runs_.at(extent->run_id);
-  run.store->set_read_priority(priority);
+  run.store->set_read_priority(priority, head_ ? *head_ : *run.store);
   run.store->read(begin_lsn, std::min(max_bytes, extent->end_lsn - begin_lsn),
                   run.lifetime.guard([this, read_id](Result<Bytes> data) {
                     pending_reads_.extract(read_id).mapped().on_done(std::move(data));
