@@ -13,7 +13,8 @@ declare -A group_packages=(
     pgbouncer pgbackrest iproute2 python3-idna curl"
   [postgres]="postgresql-15 python3-psycopg"
   [benchmark]="fio postgresql-15 python3-psycopg redis-tools"
-  [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"
+  [lint]="clang-19 clang-tidy-22 clang-format-19 libclang-rt-19-dev libclang-rt-22-dev
+    flake8 mypy shellcheck"
 )
 [[ $(uname -m) != x86_64 ]] || group_packages[build]+=" libipsec-mb-dev"
 

@@ -15,5 +15,5 @@ list_files '\.sh$|^packaging/(debian/|walwitness-setup)|^\.ci/run$' | xargs -r s
 list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
 list_files '^(tools|scripts|spec|tests/simulation)/.*\.py$' |
   xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports
-list_files '\.(c|cc)$' | xargs -r -n 1 -P "$(nproc)" clang-tidy-19 -p build/fuzz --quiet \
+list_files '\.(c|cc)$' | xargs -r -n 1 -P "$(nproc)" clang-tidy-22 -p build/fuzz --quiet \
   --extra-arg=-fno-caret-diagnostics

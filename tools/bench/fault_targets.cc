@@ -15,8 +15,7 @@ std::vector<std::string> list_members(const StreamView& view, Role role) {
 }
 
 /// Returns the name under which `node` of `view` is a target of `fault`.
-const std::string& get_target_name(const Fault& fault, const StreamView& view,
-                                   const std::string& node) {
+std::string get_target_name(const Fault& fault, const StreamView& view, const std::string& node) {
   const bool targets_streams =
       fault.action == FaultAction::kPromote || fault.action == FaultAction::kMove;
   return targets_streams ? view.stream : node;
