@@ -8,4 +8,4 @@ cd "$(dirname "$0")/.."
 scripts/install-packages.sh build test
 scripts/build.sh
 unshare --mount /usr/bin/python3 -m pytest tests/integration -m fault_campaign --timeout=1200 \
-  --numprocesses auto --dist loadgroup "$@"
+  --numprocesses auto --maxprocesses 12 --dist loadgroup "$@"

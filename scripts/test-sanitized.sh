@@ -35,5 +35,5 @@ cmake --build "build/$preset" --target "${targets[@]}"
 [[ ${2:-} != --build-only ]] || exit 0
 ctest --test-dir "build/$preset" --parallel "$((($(nproc) + 1) / 2))" --output-on-failure \
   --no-tests=error --tests-regex "$unit_test_pattern"
-WALWITNESS_BIN=build/$preset/bin /usr/bin/python3 -m pytest --numprocesses auto --dist loadgroup \
-  "${test_files[@]}" "${@:2}"
+WALWITNESS_BIN=build/$preset/bin /usr/bin/python3 -m pytest --numprocesses auto --maxprocesses 12 \
+  --dist loadgroup "${test_files[@]}" "${@:2}"
