@@ -1,6 +1,12 @@
 #include "operator/reconfigure_command.h"
 
 namespace walwitness {
+namespace {
+
+/// How long a new primary on an overloaded machine may show no progress.
+constexpr Duration kOverloadTimeout = std::chrono::seconds(30);
+
+}  // namespace
 
 ReconfigureCommand::ReconfigureCommand(const ControlContext& context,
                                        const OperatorOptions& options, std::string stream,
@@ -83,6 +89,8 @@ void ReconfigureCommand::handle_result(const Configuration& active, Reconfigurat
   const Error& error = result.configuration.error();
   const bool was_superseded = error.code == ErrorCode::kConflict;
   should_await_claim_ = was_superseded || is_bulk();
+  // A long copy has used up the retry timeout, and the competitor may have reached the goal.
+  if (was_superseded && !std::exchange(was_superseded_, true)) extend_retry_deadline();
   // Each further try would pause commits again.
   if (!was_superseded && result.attempt_id != 0) return finish(make_error(error));
   review_refusal(active, error);
@@ -93,6 +101,7 @@ void ReconfigureCommand::wait_for_primary(Configuration active) {
   if (activated_primary_.empty()) {
     if (!awaits_primary()) return finish(active);
     activated_primary_ = active.primary.name;
+    progress_time_ = context_.loop.get_time();
     extend_retry_deadline();
   }
   if (active.primary.name != activated_primary_) {
@@ -109,26 +118,42 @@ void ReconfigureCommand::wait_for_primary(Configuration active) {
                  : retry_or_fail({ErrorCode::kUnavailable, status.error().message}, on_done_);
         }));
   }
-  auto on_status = [this, active](const Result<DatabaseStatus>& status) {
-    if (status && status->is_serving_primary && !status->is_replaying &&
-        status->term >= active.term)
-      return finish(active);
-    // A node that has restarted never serves this term, however long it replays.
-    if (status && status->incarnation == active.primary.incarnation &&
-        (progress_.record_status(*status) || status->is_replaying)) {
-      extend_retry_deadline();
-    }
-    const Error error{
-        ErrorCode::kUnavailable,
-        fmt::format("{} is the primary of term {}, but does not serve yet{}", active.primary.name,
-                    active.term, status ? "" : ": " + status.error().message)};
-    // No controller may be running to repeat the configuration.
-    context_.nodes.apply_configuration(
-        active.primary, active, context_.options.request_timeout,
-        lifetime_.guard([this, error](const Status&) { retry_or_fail(error, on_done_); }));
+  auto on_status = [this, active, start_time = context_.loop.get_time()](const auto& status) {
+    review_primary(active, status, context_.loop.get_time() - start_time);
   };
-  context_.nodes.get_database_status(active, active.primary, context_.options.probe_timeout,
+  context_.nodes.get_database_status(active, active.primary, context_.options.request_timeout,
                                      lifetime_.guard(on_status));
+}
+
+void ReconfigureCommand::review_primary(const Configuration& active,
+                                        const Result<DatabaseStatus>& status,
+                                        Duration answer_duration) {
+  if (status && status->is_serving_primary && !status->is_replaying && status->term >= active.term)
+    return finish(active);
+  const TimePoint now = context_.loop.get_time();
+  // A node that has restarted never serves this term, however long it replays.
+  const bool may_serve = status ? status->incarnation == active.primary.incarnation
+                                : status.error().code == ErrorCode::kTimeout;
+  const bool has_advanced =
+      status && may_serve && (progress_.record_status(*status) || status->is_replaying);
+  if (has_advanced) progress_time_ = now;
+  // A machine that is slow to answer is as slow to promote, so that is no evidence of a stall.
+  const bool is_overloaded = may_serve && answer_duration >= context_.options.probe_timeout / 4;
+  if (has_advanced || (is_overloaded && now - progress_time_ < kOverloadTimeout)) {
+    extend_retry_deadline();
+  }
+  const Error error{
+      ErrorCode::kUnavailable,
+      fmt::format("{} is the primary of term {}, but does not serve yet{}", active.primary.name,
+                  active.term, status ? "" : ": " + status.error().message)};
+  // No controller may be running to repeat the configuration. The request lasts as long as the
+  // promotion, so the status that preceded it is outdated once it succeeds.
+  auto on_applied = [this, active, error](const Status& applied) {
+    const bool is_first_success = applied && !std::exchange(has_repeated_configuration_, true);
+    is_first_success ? wait_for_primary(active) : retry_or_fail(error, on_done_);
+  };
+  context_.nodes.apply_configuration(active.primary, active, context_.options.request_timeout,
+                                     lifetime_.guard(on_applied));
 }
 
 }  // namespace walwitness

@@ -40,6 +40,8 @@ class ReconfigureCommand : public Command {
   void reconfigure(const StoredStream& stream);
   void handle_result(const Configuration& active, ReconfigurationResult result);
   void wait_for_primary(Configuration active);
+  void review_primary(const Configuration& active, const Result<DatabaseStatus>& status,
+                      Duration answer_duration);
 
   ClusterState own_cluster_;
   std::string name_;
@@ -48,6 +50,10 @@ class ReconfigureCommand : public Command {
   /// Set once the goal is reached, after which the command starts no reconfiguration.
   std::string activated_primary_;
   RecoveryProgress progress_;
+  /// When activated_primary_ was activated, or last seen to advance.
+  TimePoint progress_time_;
+  bool has_repeated_configuration_ = false;
+  bool was_superseded_ = false;
   /// A pending claim is superseded only once it has stopped being rewritten.
   bool should_await_claim_;
   int64_t seen_revision_ = 0;

@@ -203,6 +203,7 @@ void Deployment::promote(const PromoteRequest& request) {
   has_forced_promotion |= request.trust_disk || request.allow_data_loss;
   operator_->promote(request, [this](const Result<Configuration>& result) {
     --promotion_count;
+    failed_promotion_count += !result;
     if (!result) report.add_trace("promote failed: {}", result.error());
   });
 }

@@ -67,6 +67,7 @@ class Deployment {
   bool allows_data_loss = false;
   /// The promote commands that are running.
   size_t promotion_count = 0;
+  size_t failed_promotion_count = 0;
   /// Runs the operator's commands and the agents' requests.
   Process& operator_process;
   NodeClient* witnesses = nullptr;

@@ -93,6 +93,20 @@ TEST_P(DirectedFaultTest, CandidateThatAnswersSlowlyAfterTheClaimIsPromoted) {
   expect_commit();
 }
 
+TEST_P(DirectedFaultTest, PromoteWaitsForACandidateOnAnOverloadedMachine) {
+  attach_stream();
+  wait_for_mirror();
+  for (PostgresNode* controller : deployment_.list_nodes(kController)) controller->process->pause();
+  deployment_.promote({kPostgresStream, candidate_.get_name()});
+  ASSERT_TRUE(world_.run_until([&] { return active_.primary.name == candidate_.get_name(); }));
+  const DurationRange latency = std::exchange(candidate_.behavior.statement_latency, {4s, 4s});
+  world_.run_for(15s);
+  candidate_.behavior.statement_latency = latency;
+  ASSERT_TRUE(world_.run_until([&] { return deployment_.promotion_count == 0; }, 60s));
+  EXPECT_EQ(deployment_.failed_promotion_count, 0);
+  expect_commit();
+}
+
 TEST_P(DirectedFaultTest, PrimaryFollowsItsTimelineFromACopyThatHasOnlySkippedIds) {
   attach_stream();
   wait_for_mirror();
