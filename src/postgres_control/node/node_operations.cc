@@ -746,9 +746,11 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     // let a running primary lead without the hook, but starts a stopped one as a standby.
     const bool is_deposed_primary = !state_.is_in_recovery && !list_primary_slots(state_).empty();
     if (has_external_leader(request_) && !is_deposed_primary) return finish({});
-    log_warning("stream {}: stopping {}: {}; {}", request_.stream, context_.node.name, cause,
-                has_external_leader(request_) ? "Patroni rewinds it"
-                                              : "run 'walwitness postgres rejoin' on its machine");
+    const std::string message = fmt::format(
+        "stream {}: stopping {}: {}; {} rewinds it", request_.stream, context_.node.name, cause,
+        has_external_leader(request_) ? "Patroni" : "its agent or 'walwitness postgres rejoin'");
+    // Every switchover of a stream with several standbys ends like this.
+    is_deposed_primary ? log_info("{}", message) : log_warning("{}", message);
     // It can have archived the history file of a timeline that no other node knows.
     context_.witnesses.call(request_.witness,
                             UpdateArchive{request_.stream,
