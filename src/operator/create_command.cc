@@ -1,6 +1,7 @@
 #include "base/check.h"
 #include "controller/placement/placement.h"
 #include "operator/commands.h"
+#include "operator/host_survey.h"
 #include "protocol/database_traits.h"
 #include "protocol/override_term.h"
 
@@ -16,7 +17,7 @@ class CreateCommand final : public Command {
       : Command(context, options), request_(std::move(request)), on_done_(std::move(on_done)) {}
 
   void run() override {
-    collector_.reset();
+    survey_.reset();
     update_.reset();
     reconfiguration_.reset();
     cluster_ = {};
@@ -30,11 +31,8 @@ class CreateCommand final : public Command {
     read_cluster(cluster_, prefixes, [this](const Status& status) {
       if (!status) return handle_error(status.error());
       if (const Status built = build_configuration(); !built) return handle_error(built.error());
-      collector_ = std::make_unique<StatusCollector>(context_, cluster_, configuration_,
-                                                     std::set<std::string>{}, [this] {
-                                                       if (collector_->is_complete())
-                                                         choose_origin();
-                                                     });
+      survey_ = std::make_unique<HostSurvey>(context_, cluster_, request_.stream,
+                                             [this] { choose_origin(); });
     });
   }
 
@@ -212,7 +210,7 @@ class CreateCommand final : public Command {
   Term initial_claimed_term_;
   bool is_deadline_extended_ = false;
   ClusterState cluster_;
-  std::unique_ptr<StatusCollector> collector_;
+  std::unique_ptr<HostSurvey> survey_;
   std::unique_ptr<StreamUpdate> update_;
   std::unique_ptr<Reconfiguration> reconfiguration_;
 };

@@ -136,8 +136,7 @@ Result<Configuration> build_configuration(const ClusterState& cluster,
                     active.primary.name);
 }
 
-Status create_stream(ClusterClient& client, const ClusterState& cluster,
-                     const AttachRequest& request) {
+Status create_stream(ClusterClient& client, const AttachRequest& request) {
   CreateStreamRequest creation = request.stream;
   creation.database = DatabaseKind::kPostgres;
   creation.primary = request.primary.member.name;
@@ -154,7 +153,9 @@ Status create_stream(ClusterClient& client, const ClusterState& cluster,
                    client.wait_for_result<Configuration>([&](auto on_done) {
                      client.get_operator().create_stream(creation, std::move(on_done));
                    }));
-  const std::string zone = cluster.get_zone(active.witness.name);
+  const Result<ClusterState> cluster = client.read_cluster({}, {active.witness});
+  if (!cluster) return {};
+  const std::string zone = cluster->get_zone(active.witness.name);
   if (zone != request.primary.zone) {
     client.report_progress(
         fmt::format("warning: {} is in zone {}, but its log host {} is in zone {}; every commit "
@@ -162,6 +163,14 @@ Status create_stream(ClusterClient& client, const ClusterState& cluster,
                     creation.primary, request.primary.zone, active.witness.name, zone));
   }
   return {};
+}
+
+/// Most keys of a large fleet belong to other streams' nodes, and matter only to a feature level.
+Result<ClusterState> read_affected_records(ClusterClient& client, const AttachRequest& request) {
+  if (request.stream.has_parallel_flush) return client.read_cluster();
+  std::vector nodes = {request.primary.member};
+  for (const NodeSpecification& standby : request.standbys) nodes.push_back(standby.member);
+  return client.read_cluster({kStreamKeyPrefix}, nodes);
 }
 
 /// Two streams of one primary would drop each other's slots.
@@ -263,9 +272,10 @@ Result<NodeSpecification> parse_node_specification(std::string_view text) {
 }
 
 Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
-  ASSIGN_OR_RETURN(const ClusterState cluster, client.read_cluster());
+  ASSIGN_OR_RETURN(const ClusterState cluster, read_affected_records(client, request));
   ASSIGN_OR_RETURN(Configuration configuration, build_configuration(cluster, request));
   const std::vector<Member> nodes = list_database_nodes(configuration);
+  client.open_connections(configuration, nodes);
   RETURN_IF_ERROR(check_primary_continues_stream(client, configuration));
   RETURN_IF_ERROR(check_nodes(client, configuration, nodes, request.options));
   ASSIGN_OR_RETURN(const NodeState primary,
@@ -293,7 +303,7 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
 
   Attachment attachment(client, configuration.stream, request.options);
   const bool is_new = !stored;
-  Status status = is_new ? create_stream(client, cluster, request) : Status{};
+  Status status = is_new ? create_stream(client, request) : Status{};
   if (!status && status.error().code == ErrorCode::kAlreadyExists) return status;
   if (status && has_external_leader(configuration)) {
     status = share_patroni_keys(client, configuration);
@@ -341,7 +351,7 @@ Status add_standby(ClusterClient& client, const std::string& stream,
     client.get_operator().add_replica({stream, node.name}, std::move(on_done));
   }));
   Attachment attachment(client, stream, options);
-  RETURN_IF_ERROR(attachment.move_standby(node));
+  RETURN_IF_ERROR(attachment.move_standbys({node}));
   return attachment.finish_nodes({node});
 }
 

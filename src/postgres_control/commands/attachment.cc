@@ -16,6 +16,8 @@ namespace {
 
 /// PostgreSQL's default of 5 s would delay a standby after each refused connection.
 constexpr std::string_view kRetryInterval = "200ms";
+/// Each read of the stream takes six requests to etcd. A step with an outdated term fails.
+constexpr Duration kReadInterval = std::chrono::seconds(1);
 
 constexpr std::string_view kListedSlotQuery = R"(SELECT name
   FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+')
@@ -59,22 +61,26 @@ Status replace_synchronized_slot(ClusterClient& client, const Configuration& con
 Status Attachment::protect_commits(const std::vector<Member>& standbys, bool require_replica) {
   RETURN_IF_ERROR(retry_step(&Attachment::check_witness_streaming));
   RETURN_IF_ERROR(widen_synchronous_standbys());
-  for (const Member& standby : standbys) RETURN_IF_ERROR(move_standby(standby));
+  RETURN_IF_ERROR(move_standbys(standbys));
   if (require_replica) {
     RETURN_IF_ERROR(client_.wait_until(options_.timeout, [&] {
       return client_.edit_configuration(stream_, [](Configuration& active) {
         return !std::exchange(active.require_replica, true);
       });
     }));
+    next_read_time_ = {};
   }
   RETURN_IF_ERROR(retry_step(&Attachment::require_witness));
   client_.report_progress("a probe commit waited for log host " + active_.witness.name);
   return {};
 }
 
-Status Attachment::move_standby(const Member& standby) {
-  client_.report_progress("repointing " + standby.name + " to the witness");
-  return retry_step(&Attachment::repoint_standby, standby);
+Status Attachment::move_standbys(const std::vector<Member>& standbys) {
+  for (const Member& standby : standbys) {
+    client_.report_progress("repointing " + standby.name + " to the witness");
+  }
+  std::vector<Member> remaining_standbys = standbys;
+  return retry_step(&Attachment::repoint_standbys, &remaining_standbys);
 }
 
 Status Attachment::finish_nodes(const std::vector<Member>& nodes) {
@@ -89,6 +95,7 @@ Status Attachment::finish_nodes(const std::vector<Member>& nodes) {
 }
 
 Status Attachment::permit_promotions() {
+  next_read_time_ = {};
   return retry_step(&Attachment::remove_asynchronous_mark);
 }
 
@@ -112,8 +119,11 @@ void Attachment::restore_settings() {
 template <typename Step, typename... Arguments>
 Status Attachment::retry_step(Step step, const Arguments&... arguments) {
   return client_.wait_until(options_.timeout, [&]() -> Status {
-    ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(stream_));
-    active_ = record.active;
+    if (client_.get_loop().get_time() >= next_read_time_) {
+      ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(stream_));
+      active_ = record.active;
+      next_read_time_ = client_.get_loop().get_time() + kReadInterval;
+    }
     return (this->*step)(arguments...);
   });
 }
@@ -155,6 +165,16 @@ Status Attachment::widen_synchronous_standbys() {
     if (names.empty()) return {};
     return {make_set_statement("synchronous_standby_names", "*"), std::string(kReloadStatement)};
   });
+}
+
+Status Attachment::repoint_standbys(std::vector<Member>* standbys) {
+  Status first_failure;
+  std::erase_if(*standbys, [&](const Member& standby) {
+    const Status status = repoint_standby(standby);
+    if (first_failure) first_failure = status;
+    return status.has_value();
+  });
+  return first_failure;
 }
 
 Status Attachment::repoint_standby(const Member& standby) {

@@ -30,7 +30,7 @@ class Attachment {
       : client_(client), stream_(std::move(stream)), options_(options) {}
 
   Status protect_commits(const std::vector<Member>& standbys, bool require_replica);
-  Status move_standby(const Member& standby);
+  Status move_standbys(const std::vector<Member>& standbys);
   /// Makes the standbys candidates for promotion, and loads the module.
   Status finish_nodes(const std::vector<Member>& nodes);
   Status permit_promotions();
@@ -45,6 +45,8 @@ class Attachment {
   void remember_settings(const Member& node, const std::map<std::string, std::string>& settings);
   Status check_witness_streaming();
   Status widen_synchronous_standbys();
+  /// Removes those that stream from the witness from `standbys`.
+  Status repoint_standbys(std::vector<Member>* standbys);
   Status repoint_standby(const Member& standby);
   Status publish_witness(const Member& standby, const std::string& address, Lsn start_lsn);
   Status require_witness();
@@ -62,6 +64,8 @@ class Attachment {
   const std::string stream_;
   const AttachOptions& options_;
   Configuration active_;
+  /// Until then, steps use active_ without reading the registry.
+  TimePoint next_read_time_;
   /// By node name: what undoes this command's changes.
   std::map<std::string, std::pair<Member, Statements>> restorations_;
   std::set<std::string> former_slots_;

@@ -11,6 +11,7 @@ namespace walwitness::postgres {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(250);
 
 Result<StreamRecord> find_postgres_stream(const ClusterState& cluster, const std::string& stream) {
   const StoredStream* stored = cluster.find_stream(stream);
@@ -29,10 +30,12 @@ ClusterClient::ClusterClient(SystemLoop& loop, Registry& registry, const Operato
       sessions_(loop) {}
 
 Status ClusterClient::wait_until(Duration timeout, const std::function<Status()>& check) {
-  const TimePoint deadline = loop_.get_time() + timeout;
+  const TimePoint start_time = loop_.get_time();
+  const TimePoint deadline = start_time + timeout;
   for (;;) {
     if (Status status = check(); status || loop_.get_time() >= deadline) return status;
-    sleep_for(kPollInterval);
+    // The delay grows with the wait, or many commands' polls would saturate their machine.
+    sleep_for(std::clamp((loop_.get_time() - start_time) / 4, kPollInterval, kMaxPollInterval));
   }
 }
 
@@ -42,39 +45,38 @@ void ClusterClient::sleep_for(Duration duration) {
   loop_.run();
 }
 
-Result<ClusterState> ClusterClient::read_cluster() {
-  ASSIGN_OR_RETURN(const auto entries, wait_for_result<std::vector<RegistryEntry>>([&](auto done) {
-                     registry_.read(kRootKeyPrefix, Registry::Match::kPrefix, std::move(done));
-                   }));
+Result<ClusterState> ClusterClient::read_cluster(const std::vector<std::string>& prefixes,
+                                                 const std::vector<Member>& nodes) {
   ClusterState cluster;
-  for (const RegistryEntry& entry : entries) {
-    const Status status = cluster.apply_entry(entry);
-    if (!status) report_progress("ignoring " + status.error().message);
-  }
-  return cluster;
-}
-
-Result<StreamRecord> ClusterClient::read_stream(const std::string& stream) {
-  ASSIGN_OR_RETURN(StreamRecord record, read_stream_record(stream));
-  std::vector<Member> members = list_database_nodes(record.active);
-  std::ranges::copy(list_witnesses(record.active), std::back_inserter(members));
-  std::ranges::copy(record.active.previous_witnesses, std::back_inserter(members));
-  // Commands poll this, so it must not read the records of the whole fleet.
-  ClusterState cluster;
-  size_t outstanding_count = members.size();
+  size_t outstanding_count = prefixes.size() + nodes.size();
   const Lifetime lifetime;
   RETURN_IF_ERROR(wait_for_result<void>([&](const Callback<void>& on_done) {
     const auto on_read = [&, on_done](const Result<std::vector<RegistryEntry>>& entries) {
       if (outstanding_count == 0) return;
       outstanding_count = entries ? outstanding_count - 1 : 0;
       if (!entries) return on_done(make_error(entries.error()));
-      for (const RegistryEntry& entry : *entries) std::ignore = cluster.apply_entry(entry);
+      for (const RegistryEntry& entry : *entries) {
+        const Status status = cluster.apply_entry(entry);
+        if (!status) report_progress("ignoring " + status.error().message);
+      }
       if (outstanding_count == 0) on_done({});
     };
-    for (const Member& member : members) {
-      registry_.read(kNodeKeyPrefix + member.name, Registry::Match::kKey, lifetime.guard(on_read));
+    for (const std::string& prefix : prefixes) {
+      registry_.read(prefix, Registry::Match::kPrefix, lifetime.guard(on_read));
+    }
+    for (const Member& node : nodes) {
+      registry_.read(kNodeKeyPrefix + node.name, Registry::Match::kKey, lifetime.guard(on_read));
     }
   }));
+  return cluster;
+}
+
+Result<StreamRecord> ClusterClient::read_stream(const std::string& stream) {
+  ASSIGN_OR_RETURN(StreamRecord record, read_stream_record(stream));
+  std::vector<Member> members = list_database_nodes(record.active);
+  std::ranges::copy(list_log_hosts(record.active), std::back_inserter(members));
+  // Commands poll this, so it must not read the records of the whole fleet.
+  ASSIGN_OR_RETURN(const ClusterState cluster, read_cluster({}, members));
   cluster.refresh_addresses(record.active);
   return record;
 }
@@ -177,6 +179,18 @@ Result<T> ClusterClient::run_session(
   });
   if (!result) result.error().message = node.name + ": " + result.error().message;
   return result;
+}
+
+void ClusterClient::open_connections(const Configuration& configuration,
+                                     const std::vector<Member>& nodes) {
+  for (const Member& node : nodes) {
+    // The first use of the node reports a failure.
+    NodeSession& session = sessions_.open_session(make_admin_options(configuration, node.address),
+                                                  kRequestTimeout, [](const Error&) {});
+    session.run_query("SELECT", [&session](const PqResult&) {
+      session.finish(Callback<void>([](const Status&) {}), Status{});
+    });
+  }
 }
 
 Result<PqResult> ClusterClient::run_query(const Configuration& configuration, const Member& node,

@@ -28,7 +28,10 @@ class ClusterClient {
   Status wait_until(Duration timeout, const std::function<Status()>& check);
   void sleep_for(Duration duration);
 
-  Result<ClusterState> read_cluster();
+  Result<ClusterState> read_cluster() { return read_cluster({kRootKeyPrefix}, {}); }
+  /// Reads only the keys with one of `prefixes`, and the records of `nodes`.
+  Result<ClusterState> read_cluster(const std::vector<std::string>& prefixes,
+                                    const std::vector<Member>& nodes);
   /// Returns the record of a PostgreSQL stream, with the addresses that its members registered.
   Result<StreamRecord> read_stream(const std::string& stream);
   /// The same with the stored addresses, for a caller that may read no other stream's keys.
@@ -59,6 +62,8 @@ class ClusterClient {
   Result<SlotStatus> get_slot_status(const Configuration& configuration,
                                      const std::string& replica);
 
+  /// Starts the logins to `nodes` and returns, so that they overlap each other and later calls.
+  void open_connections(const Configuration& configuration, const std::vector<Member>& nodes);
   Result<PqResult> run_query(const Configuration& configuration, const Member& node,
                              std::string text, Duration timeout = kRequestTimeout);
   Result<NodeState> read_state(const Configuration& configuration, const Member& node);

@@ -5,27 +5,16 @@
 #include "base/check.h"
 #include "controller/placement/placement.h"
 #include "controller/readiness/readiness.h"
+#include "operator/host_survey.h"
 #include "postgres_control/postgres_driver.h"
 
 namespace walwitness::postgres {
 namespace {
 
 void probe_hosts(ClusterClient& client, const ControlContext& context, ClusterState& cluster) {
+  std::optional<HostSurvey> survey;
   std::ignore = client.wait_for_result<void>([&](const Callback<void>& on_done) {
-    const auto outstanding_count = std::make_shared<size_t>(1);
-    const auto count_answer = [=] {
-      if (--*outstanding_count == 0) on_done({});
-    };
-    for (const auto& [name, host] : cluster.get_hosts()) {
-      if (!host.node) continue;
-      ++*outstanding_count;
-      context.nodes.get_host_status({name, host.node->address}, "", context.options.request_timeout,
-                                    [&cluster, count_answer, name = name](const auto& status) {
-                                      cluster.record_host_status(name, status);
-                                      count_answer();
-                                    });
-    }
-    count_answer();
+    survey.emplace(context, cluster, "", [on_done] { on_done({}); });
   });
 }
 
