@@ -63,7 +63,7 @@ void add_evacuate_command(CLI::App& program) {
       ->type_name("ZONE");
   command
       .add_option("--concurrency", request->concurrency,
-                  "The most streams at once. Default: 128 that still commit, and 1024 that do not")
+                  "The most promotions at once. Default: 256 planned ones, and 1024 after a loss")
       ->check(CLI::Range(1, 4096));
   command.add_flag("--dry-run", request->is_dry_run,
                    "Show each stream's target and what would be lost, and change nothing");

@@ -48,7 +48,7 @@ class PatroniNode:
         self.data_directory = cluster.node_directory / name
         self.configuration_path = cluster.node_directory / f"{name}.yml"
         self.log_path = cluster.directory / "logs" / f"{name}.log"
-        self.specification = f"{name}={self.host}:{self.port}@home"
+        self.specification = f"{name}={self.host}:{self.port}@{cluster.zones.get(name, 'home')}"
         self.process = None
 
     def write_configuration(self, has_hook=True, has_tag=True):
@@ -123,6 +123,8 @@ class PatroniCluster(PostgresLab):
 
     hook_command = f"postgres pre-promote {STREAM}"
     replication_user = STREAM
+    # The zones of the members that are not in home.
+    zones = {}
 
     def start_cluster(self, *flags):
         # Not under pytest's directory, which another account cannot enter.

@@ -1,5 +1,7 @@
 #include "controller/placement/member_choice.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -168,10 +170,32 @@ class MemberChooser {
       if (!ranges_.contains(other) || ranges_.at(other).end_lsn <= reachable_lsn) continue;
       return make_error(ErrorCode::kUnavailable, "{} has more log than {} can get", other, name);
     }
-    if (reachable_lsn >= end_lsn_ || request_.policy.allow_data_loss) return {};
+    if (request_.policy.allow_data_loss) return {};
+    if (reachable_lsn >= end_lsn_) return check_log_readable(name);
     return make_error(ErrorCode::kLogNotRetained,
                       "{} needs the log from lsn={} to lsn={}, which no reachable node retains",
                       name, reachable_lsn, end_lsn_);
+  }
+
+  /// Fails if `candidate` needs offloaded log that no witness can read now.
+  Status check_log_readable(const std::string& candidate) const {
+    if (!request_.requires_readable_log) return {};
+    std::map<std::string, AvailableLog> ranges = ranges_;
+    std::vector<std::string> hosts;
+    for (auto& [name, range] : ranges) {
+      const StreamStatus* status = snapshot_.find_witness(name);
+      const auto host = cluster_.get_hosts().find(name);
+      if (!status || status->offload.runs.empty() || host == cluster_.get_hosts().end() ||
+          host->second.readable_store_id == status->offload.store_id) {
+        continue;
+      }
+      range.begin_lsn = std::max(range.begin_lsn, status->offload.runs.back().end_lsn);
+      hosts.push_back(name);
+    }
+    if (find_reachable_end(ranges.at(candidate).end_lsn, ranges) >= end_lsn_) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "{} needs offloaded log, and [{}] cannot read the object store; repair that",
+                      candidate, fmt::join(hosts, ", "));
   }
 
   /// Returns true if `replica` answers, would lose nothing, and is not known to be unelectable.

@@ -15,6 +15,8 @@ struct Assignment {
   std::string primary;
   /// Empty leaves the choice to placement.
   std::string witness;
+
+  bool operator==(const Assignment&) const = default;
 };
 
 /// Which members a reconfiguration may choose.
@@ -55,6 +57,12 @@ struct ReconfigurationRequest {
   std::set<std::string> avoided_nodes;
   /// Replicas whose machines run other promotions. An otherwise equal replica is preferred.
   std::set<std::string> busy_nodes;
+  /// Offloaded log counts as retained only on a host that can read its object store.
+  bool requires_readable_log = false;
+  /// Ends before the claim, and copies no log.
+  bool is_dry_run = false;
+  /// These members have just passed the readiness check in a dry run, so it is not repeated.
+  Assignment checked_members;
 
   /// Starts with a WitnessChange, which adds the assigned witness, or with may_place what the
   /// stream lacks. If that is impossible and removed_witness is set, a planned change takes a new

@@ -227,6 +227,7 @@ void Attempt::choose_next_members() {
     }
   }
   result_.primary = choice_.primary.name;
+  result_.witness = choice_.witness.name;
   actions_.emplace_back(action::ReserveHost{choice_.witness.name});
   const bool is_primary_kept =
       choice_.primary.name == base_.primary.name &&
@@ -273,6 +274,8 @@ void Attempt::start_precopy() {
           ? snapshot_.find_database(primary)->replay_lsn
           : responses.at(primary).flush_lsn;
   const bool is_primary_behind = commit_lsn - std::min(primary_lsn, commit_lsn) > max_bytes;
+  // The check would fail for a primary that still lacks the copy.
+  if (request_.is_dry_run) return is_primary_behind ? start_claim() : start_verification();
   const bool is_witness_new = !find_witness(base_, choice_.witness.name);
   const bool is_witness_behind =
       is_witness_new && commit_lsn - std::max(request.start_lsn, precopied_lsn_) > max_bytes;
@@ -304,6 +307,8 @@ void Attempt::record_precopy(const event::LogCopied& event) {
   awaited_nodes_.erase(event.node);
   if (!awaited_nodes_.empty()) return;
   if (!is_precopy_repeated_) return start_verification();
+  // A copy can take long.
+  request_.checked_members = {};
   request_.assignments.insert(request_.assignments.begin(),
                               {choice_.primary.name, choice_.witness.name});
   request_.is_foreign_zone_intended = !choice_.is_placement_temporary;
@@ -351,7 +356,9 @@ void Attempt::start_verification() {
   const bool is_promotion = choice_.primary.name != base_.primary.name;
   const bool may_omit_check =
       !is_promotion || request_.policy.is_forced() || request_.may_use_unready;
-  if (!is_veto_possible() && (may_omit_check || was_choice_ready())) {
+  const bool is_checked =
+      request_.checked_members == Assignment{choice_.primary.name, choice_.witness.name};
+  if (is_checked || (!is_veto_possible() && (may_omit_check || was_choice_ready()))) {
     return start_claim();
   }
   enter_step(Step::kVerify);
@@ -377,7 +384,8 @@ void Attempt::apply_event(const event::CandidateChecked& event) {
   // The primary of a failed link already serves, so only its path to the new host is in question.
   const bool is_node_judged = request_.cause != Cause::kLinkFailed || primary != base_.primary.name;
   const bool has_node_problem = is_node_judged && !readiness.node_problem.empty();
-  if (!has_node_problem && readiness.host_problem.empty()) return start_recheck();
+  result_.is_checked = !has_node_problem && readiness.host_problem.empty();
+  if (result_.is_checked) return start_recheck();
   if (std::exchange(is_checking_isolation_, false)) {
     result_.is_primary_isolated = readiness.is_isolated;
     // The fault is not the primary's own, and may pass.
@@ -410,6 +418,7 @@ void Attempt::start_recheck() {
 // Step::kClaim and Step::kMark
 
 void Attempt::start_claim() {
+  if (request_.is_dry_run) return succeed(now_);
   enter_step(Step::kClaim);
   actions_.emplace_back(
       action::ClaimTerm{{choice_.primary.name, choice_.witness.name,

@@ -38,6 +38,8 @@ std::optional<ReconfigurationRequest> EscalationPolicy::review_attempt(const Att
   }
   if (attempt.status) {
     result_.configuration = record.active;
+    result_.choice = {attempt.primary, attempt.witness};
+    result_.is_checked = attempt.is_checked;
     return std::nullopt;
   }
   const Error& error = attempt.status.error();

@@ -8,6 +8,10 @@ struct ReconfigurationResult {
   /// The configuration that was requested and is now active, or the error of the last attempt
   /// that tried to reach it.
   Result<Configuration> configuration;
+  /// The members that the successful attempt chose. After a dry run, `configuration` is unchanged.
+  Assignment choice;
+  /// They have passed the readiness check.
+  bool is_checked = false;
   /// Of the last attempt that claimed a term, or 0 if nothing was fenced.
   uint64_t attempt_id = 0;
   /// Members that were chosen and then failed.

@@ -37,6 +37,9 @@ struct AttemptResult {
   Step step = Step::kProbe;
   /// The chosen primary, if the attempt got that far.
   std::string primary;
+  std::string witness;
+  /// They have passed the readiness check.
+  bool is_checked = false;
   /// The chosen member because of which the attempt failed, if there is one.
   std::string failed_node;
   /// 0 unless the attempt claimed a term, after which nodes may be fenced.

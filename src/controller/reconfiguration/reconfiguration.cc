@@ -50,7 +50,10 @@ void Reconfiguration::handle_change(const AttemptResult& change, StoredStream st
   runner_.reset();
   step_durations_ += fmt::format(" [{}]", change.step_durations);
   const Configuration& active = stream.record.active;
-  if (change.status) return finish({active, 0, failed_hosts_}, active.stream, change.end_time);
+  if (change.status) {
+    return finish({.configuration = active, .failed_nodes = failed_hosts_}, active.stream,
+                  change.end_time);
+  }
   if (change.needs_new_term && is_planned(request_.cause) && !request_.removed_witness.empty()) {
     on_progress_("taking a new term: " + change.status.error().message);
     request_.unreachable_nodes.insert(change.unreachable_nodes.begin(),
@@ -104,6 +107,9 @@ void Reconfiguration::finish(ReconfigurationResult result, const std::string& st
   std::string outcome;
   if (!next) {
     outcome = fmt::format("not reconfigured: {};", next.error().message);
+  } else if (request_.is_dry_run) {
+    outcome =
+        fmt::format("chose primary={} log_host={}", result.choice.primary, result.choice.witness);
   } else if (may_claim_term()) {
     outcome = fmt::format("activated term={} primary={} log_host={} start_lsn={}", next->term,
                           next->primary.name, next->witness.name,

@@ -8,16 +8,22 @@
 #include "operator/evacuation/evacuation_plan.h"
 #include "operator/evacuation/node_survey.h"
 #include "operator/reconfigure_command.h"
+#include "protocol/colocation.h"
 #include "protocol/override_term.h"
 
 namespace walwitness {
 namespace {
 
 /// The defaults of EvacuateRequest::concurrency. journal/evacuation.md has the measurements.
-constexpr size_t kPlannedConcurrency = 128;
+constexpr size_t kPlannedConcurrency = 256;
 constexpr size_t kFailoverConcurrency = 1024;
 /// More would lengthen the pauses on a slow machine, and not raise its throughput.
-constexpr size_t kPlannedCountPerMachine = 16;
+constexpr size_t kPlannedCountPerMachine = 20;
+/// A check logs in to every node of its stream. More logins at once would delay each other.
+constexpr size_t kCheckConcurrency = 128;
+constexpr size_t kCheckCountPerMachine = 32;
+/// A switchover that has waited longer for its turn repeats the readiness check.
+constexpr Duration kCheckValidity = std::chrono::seconds(10);
 /// A lost site can return. No override starts on an older survey.
 constexpr Duration kSurveyValidity = std::chrono::seconds(10);
 /// A stream whose failure has paused no commit gets this many passes.
@@ -54,6 +60,9 @@ class StreamCommand final : public ReconfigureCommand {
 
 /// Works in passes. Each reads the registry, surveys the nodes, and reconfigures the streams that
 /// have no final result. A later pass is needed only after a failure, or if a survey has expired.
+///
+/// A stream that commits is first checked, by a dry run of its reconfiguration. That takes longer
+/// than the switchover and pauses no commit, so it has its own limits, and runs ahead.
 class EvacuateCommand final : public Command {
  public:
   EvacuateCommand(const ControlContext& context, const OperatorOptions& options,
@@ -62,6 +71,7 @@ class EvacuateCommand final : public Command {
         request_(std::move(request)),
         on_done_(std::move(on_done)),
         stream_options_(options),
+        check_scheduler_(context.loop, make_limits()),
         scheduler_(context.loop, make_limits()),
         start_time_(context.loop.get_time()) {
     stream_options_.on_progress = [](const std::string& line) { log_debug("evacuate: {}", line); };
@@ -83,7 +93,12 @@ class EvacuateCommand final : public Command {
     StreamEvacuation result;
     int pass_count = 0;
     bool is_final = false;
+    ReconfigurationRequest request;
+    TimePoint check_time;
+    /// Of the expected primary. Set while the stream counts in target_counts_.
+    std::optional<std::string> target_machine;
     std::unique_ptr<Scheduler::Ticket> ticket;
+    std::unique_ptr<Reconfiguration> check;
     CommandPointer command;
   };
 
@@ -97,6 +112,8 @@ class EvacuateCommand final : public Command {
         make_limit(kFailoverConcurrency, Scheduler::kMaxPromotionsPerMachine);
     limits[static_cast<size_t>(WorkClass::kPlanned)] =
         make_limit(kPlannedConcurrency, kPlannedCountPerMachine);
+    limits[static_cast<size_t>(WorkClass::kCheck)] =
+        make_limit(kCheckConcurrency, kCheckCountPerMachine);
     return limits;
   }
 
@@ -113,7 +130,7 @@ class EvacuateCommand final : public Command {
       if (get_operable_stream(cluster_, context_.nodes, name)) surveyed.push_back(active);
     }
     survey_ = std::make_unique<NodeSurvey>(context_, cluster_, std::move(surveyed),
-                                           request_.is_dry_run, [this] { start_pass(); });
+                                           request_.allow_data_loss, [this] { start_pass(); });
     return {};
   }
 
@@ -143,13 +160,15 @@ class EvacuateCommand final : public Command {
       ++open_count_;
       const StoredStream* stored = cluster_.find_stream(name);
       const bool is_committing = stored && survey_->is_committing(stored->record.active);
-      queue.emplace_back(is_committing ? WorkClass::kPlanned : WorkClass::kFailover, name);
+      const bool needs_check = is_committing || request_.is_dry_run;
+      queue.emplace_back(needs_check ? WorkClass::kCheck : WorkClass::kFailover, name);
     }
     std::ranges::sort(queue);
     for (const auto& [work_class, name] : queue) {
       Stream& stream = streams_.at(name);
-      stream.ticket = scheduler_.request_ticket_for_any(work_class, list_target_addresses(name),
-                                                        [this, &stream] { start_stream(stream); });
+      Scheduler& scheduler = work_class == WorkClass::kCheck ? check_scheduler_ : scheduler_;
+      stream.ticket = scheduler.request_ticket_for_any(work_class, list_target_addresses(name),
+                                                       [this, &stream] { start_stream(stream); });
       if (stream.ticket->is_granted()) start_stream(stream);
     }
     close_stream();
@@ -170,59 +189,115 @@ class EvacuateCommand final : public Command {
         get_operable_stream(cluster_, context_.nodes, stream.result.stream);
     if (!stored) return end_stream(stream, make_error(stored.error()));
     const Configuration& active = stored->record.active;
-    const Result<ReconfigurationRequest> request = plan_stream(active, stream);
+    Result<ReconfigurationRequest> request = plan_stream(active, stream);
     if (!request) return end_stream(stream, make_error(request.error()));
-    if (request_.is_dry_run) return end_stream(stream, {});
-    if (request->policy.allow_data_loss && has_survey_expired()) {
-      stream.result.status = make_error(ErrorCode::kUnavailable, "it was not tried");
-      stream.ticket.reset();
-      return close_stream();
-    }
-    auto on_done = [this, &stream, first = stored->record](const Result<Configuration>& next) {
-      handle_result(stream, first, next);
-    };
-    stream.command = std::make_unique<StreamCommand>(context_, stream_options_, cluster_, *scope_,
-                                                     active, *request, std::move(on_done));
+    stream.request = std::move(*request);
+    if (stream.ticket->get_class() != WorkClass::kCheck) return promote_replica(stream, *stored);
+    stream.request.is_dry_run = true;
+    stream.check = std::make_unique<Reconfiguration>(
+        context_, cluster_, *stored, stream.request, stream_options_.on_progress,
+        [this, &stream, first = *stored](const ReconfigurationResult& check) {
+          handle_check(stream, first, check);
+        });
   }
 
-  bool has_survey_expired() const {
-    return context_.loop.get_time() - survey_time_ > kSurveyValidity;
+  void handle_check(Stream& stream, const StoredStream& stored,
+                    const ReconfigurationResult& check) {
+    stream_options_.on_progress(check.summary);
+    const Configuration& active = stored.record.active;
+    const Member* target = nullptr;
+    if (check.configuration) {
+      target = find_member(active.replicas, check.choice.primary);
+      stream.result.primary = check.choice.primary;
+      stream.result.log_host = check.choice.witness;
+      cluster_.reserve_host(active.stream, check.choice.witness);
+    }
+    if (request_.is_dry_run) {
+      return end_stream(stream,
+                        check.configuration ? Status{} : make_error(check.configuration.error()));
+    }
+    // After a failed check the switchover decides, because it also retries and copies log.
+    stream.request.is_dry_run = false;
+    if (target) stream.request.assignments = {check.choice};
+    if (check.is_checked) stream.request.checked_members = check.choice;
+    stream.check_time = context_.loop.get_time();
+    set_target(stream, target);
+    stream.ticket = scheduler_.request_ticket_for_any(
+        WorkClass::kPlanned,
+        target ? std::vector{target->address} : list_target_addresses(active.stream),
+        [this, &stream, stored] { promote_replica(stream, stored); });
+    if (stream.ticket->is_granted()) promote_replica(stream, stored);
+  }
+
+  void promote_replica(Stream& stream, const StoredStream& stored) {
+    const TimePoint now = context_.loop.get_time();
+    if (stream.request.policy.allow_data_loss && now - survey_time_ > kSurveyValidity) {
+      stream.result.status = make_error(ErrorCode::kUnavailable, "it was not tried");
+      return release_stream(stream);
+    }
+    if (now - stream.check_time > kCheckValidity) stream.request.checked_members = {};
+    auto on_done = [this, &stream, first = stored.record](const Result<Configuration>& next) {
+      handle_result(stream, first, next);
+    };
+    stream.command =
+        std::make_unique<StreamCommand>(context_, stream_options_, cluster_, *scope_,
+                                        stored.record.active, stream.request, std::move(on_done));
+  }
+
+  void set_target(Stream& stream, const Member* target) {
+    if (stream.target_machine) --target_counts_.at(*stream.target_machine);
+    stream.target_machine.reset();
+    if (!target) return;
+    ++target_counts_[stream.target_machine.emplace(get_machine_name(target->address))];
+    stream.ticket->assign_machine(target->address);
+  }
+
+  /// Returns the targets that another one is preferred to, and counts the stream for that one.
+  std::set<std::string> choose_busy_nodes(const Configuration& active,
+                                          const StatusSnapshot& snapshot, Stream& stream) {
+    std::map<std::string, size_t> counts;
+    for (const Member& replica : active.replicas) {
+      if (!scope_->is_target(replica.name) || snapshot.find_error(replica.name)) continue;
+      counts[replica.name] = target_counts_[std::string(get_machine_name(replica.address))];
+    }
+    std::set<std::string> names = list_costlier_targets(counts, active, snapshot);
+    const auto target = std::ranges::find_if(active.replicas, [&](const Member& replica) {
+      return counts.contains(replica.name) && !names.contains(replica.name);
+    });
+    if (target != active.replicas.end()) set_target(stream, &*target);
+    return names;
   }
 
   /// Stores the predicted members and loss in stream.result, if the survey has probed the stream's
   /// nodes.
   Result<ReconfigurationRequest> plan_stream(const Configuration& active, Stream& stream) {
-    StreamEvacuation& result = stream.result;
     ASSIGN_OR_RETURN(ReconfigurationRequest request, scope_->make_request(active));
-    for (const Member& replica : active.replicas) {
-      if (stream.ticket->should_avoid(replica.address)) request.busy_nodes.insert(replica.name);
-    }
     const StatusSnapshot snapshot = survey_->build_snapshot(active);
+    request.busy_nodes = choose_busy_nodes(active, snapshot, stream);
     for (const auto& [name, host] : cluster_.get_hosts()) {
       if (unreachable_nodes_.contains(name)) request.unreachable_nodes.insert(name);
     }
     for (const auto& [name, status] : snapshot.databases) {
       if (!status) request.unreachable_nodes.insert(name);
     }
+    if (scope_->is_target(active.primary.name)) return request;
     const bool is_probed = snapshot.databases.size() == active.replicas.size() + 1;
-    if (!is_probed && request_.is_dry_run) {
-      return make_error(ErrorCode::kUnavailable, "not all of its database nodes answer in time");
+    const Result<EvacuationPlan> plan =
+        is_probed ? plan_evacuation(request, active, snapshot, cluster_)
+                  : make_error(ErrorCode::kUnavailable, "its nodes were not surveyed");
+    if (!plan || !plan->request.policy.allow_data_loss) {
+      RETURN_IF_ERROR(scope_->check_no_cluster_manager(active));
     }
-    if (!is_probed || scope_->is_target(active.primary.name)) return request;
-    const Result<EvacuationPlan> plan = plan_evacuation(request, active, snapshot, cluster_);
-    // The attempt has newer answers, and is repeated while its error is transient.
-    if (!plan)
-      return request_.is_dry_run ? make_error(plan.error())
-                                 : Result<ReconfigurationRequest>(request);
+    // The attempt has newer answers.
+    if (!plan) return request;
     if (plan->request.policy.allow_data_loss && !request_.allow_data_loss) {
       return make_error(
           ErrorCode::kDataLoss, "{}; --allow-data-loss would promote {} and give up {}",
           describe_unreachable_nodes(active), plan->choice.primary.name, plan->data_loss);
     }
-    result.primary = plan->choice.primary.name;
-    result.log_host = plan->choice.witness.name;
-    result.data_loss = plan->data_loss;
-    if (request_.is_dry_run) cluster_.reserve_host(active.stream, result.log_host);
+    set_target(stream, &plan->choice.primary);
+    stream.result.primary = plan->choice.primary.name;
+    stream.result.data_loss = plan->data_loss;
     return plan->request;
   }
 
@@ -245,7 +320,11 @@ class EvacuateCommand final : public Command {
     const Term override_term = get_override_term(active);
     const auto timeline = std::ranges::find(active.history, override_term, &Timeline::term);
     const bool is_forced = override_term > first.active.term && timeline != active.history.end();
-    result.data_loss = is_forced ? describe_lost_commits(active.database, timeline->start_lsn) : "";
+    if (is_forced) {
+      result.data_loss = describe_lost_commits(active.database, timeline->start_lsn);
+    } else if (stream.request.policy.allow_data_loss || active.primary.name != result.primary) {
+      result.data_loss.clear();
+    }
     if (next) {
       result.primary = next->primary.name;
       result.log_host = next->witness.name;
@@ -264,8 +343,8 @@ class EvacuateCommand final : public Command {
     StreamEvacuation& result = stream.result;
     result.status = status;
     if (!status) result.primary = result.log_host = "";
-    stream.is_final = status || request_.is_dry_run || !is_transient(status.error()) ||
-                      ++stream.pass_count >= kMaxPassCount;
+    stream.is_final =
+        status || !is_transient(status.error()) || ++stream.pass_count >= kMaxPassCount;
     final_count_ += stream.is_final;
     if (!request_.is_dry_run) {
       report_progress(fmt::format(
@@ -274,6 +353,11 @@ class EvacuateCommand final : public Command {
           status ? result.primary + " serves"
                  : (stream.is_final ? "failed: " : "will be retried: ") + status.error().message));
     }
+    release_stream(stream);
+  }
+
+  void release_stream(Stream& stream) {
+    set_target(stream, nullptr);
     stream.ticket.reset();
     close_stream();
   }
@@ -282,7 +366,10 @@ class EvacuateCommand final : public Command {
   void close_stream() {
     if (--open_count_ > 0) return;
     context_.loop.defer(lifetime_.guard([this] {
-      for (auto& [name, stream] : streams_) stream.command.reset();
+      for (auto& [name, stream] : streams_) {
+        stream.check.reset();
+        stream.command.reset();
+      }
       final_count_ == streams_.size() ? finish() : run_after({});
     }));
   }
@@ -300,7 +387,11 @@ class EvacuateCommand final : public Command {
   OperatorOptions stream_options_;
   ClusterState cluster_;
   std::optional<EvacuationScope> scope_;
+  /// Separate, so that checks do not wait for switchovers.
+  Scheduler check_scheduler_;
   Scheduler scheduler_;
+  /// By machine: the started and unfinished streams whose primary it is expected to get.
+  std::map<std::string, size_t> target_counts_;
   const TimePoint start_time_;
   std::unique_ptr<NodeSurvey> survey_;
   TimePoint survey_time_;

@@ -9,6 +9,10 @@
 namespace walwitness {
 namespace {
 
+/// The number of concurrent promotions that is accepted to avoid a copy. However little a
+/// PostgreSQL standby lacks, it logs in again and receives its whole current segment.
+constexpr size_t kCopyCost = 8;
+
 Status check_zone_exists(const ClusterState& cluster, const std::string& zone) {
   if (zone.empty()) return {};
   RETURN_IF_ERROR(validate_name("zone", zone));
@@ -120,6 +124,7 @@ bool EvacuationScope::is_evacuated(const Configuration& active) const {
 Result<ReconfigurationRequest> EvacuationScope::make_request(const Configuration& active) const {
   ReconfigurationRequest request{.cause = Cause::kPromote, .may_promote = true, .may_place = true};
   request.event_cause = "evacuate";
+  request.requires_readable_log = true;
   for (const Member& node : list_database_nodes(active)) {
     if (!is_target(node.name)) request.excluded_nodes.insert(node.name);
   }
@@ -131,6 +136,39 @@ Result<ReconfigurationRequest> EvacuationScope::make_request(const Configuration
     if (contains_node(name)) request.excluded_nodes.insert(name);
   }
   return request;
+}
+
+Status EvacuationScope::check_no_cluster_manager(const Configuration& active) const {
+  if (!has_external_leader(active)) return {};
+  std::vector<std::string> targets;
+  for (const Member& replica : active.replicas) {
+    if (is_target(replica.name)) targets.push_back(replica.name);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "Patroni chooses its primary; run 'patronictl switchover' with one of the "
+                    "candidates [{}], or wait for Patroni's failover if {} has failed",
+                    fmt::join(targets, ", "), active.primary.name);
+}
+
+std::set<std::string> list_costlier_targets(std::map<std::string, size_t> promotion_counts,
+                                            const Configuration& active,
+                                            const StatusSnapshot& snapshot) {
+  // While the primary commits, a replica that lags is about to receive that log anyway.
+  if (!is_primary_serving(active, snapshot)) {
+    const std::map<std::string, AvailableLog> ranges = list_log_ranges(active, snapshot);
+    Lsn end_lsn;
+    for (const auto& [name, range] : ranges) end_lsn = std::max(end_lsn, range.end_lsn);
+    for (auto& [name, count] : promotion_counts) {
+      if (ranges.contains(name) && ranges.at(name).end_lsn < end_lsn) count += kCopyCost;
+    }
+  }
+  size_t min_count = SIZE_MAX;
+  for (const auto& [name, count] : promotion_counts) min_count = std::min(min_count, count);
+  std::set<std::string> names;
+  for (const auto& [name, count] : promotion_counts) {
+    if (count > min_count) names.insert(name);
+  }
+  return names;
 }
 
 Result<EvacuationPlan> plan_evacuation(ReconfigurationRequest request, const Configuration& active,

@@ -24,6 +24,8 @@ class EvacuationScope {
 
   /// Returns the request for a promotion that loses nothing, or why no replica is a target.
   Result<ReconfigurationRequest> make_request(const Configuration& active) const;
+  /// Fails if a cluster manager performs the stream's promotions that lose nothing.
+  Status check_no_cluster_manager(const Configuration& active) const;
 
  private:
   explicit EvacuationScope(const ClusterState& cluster) : cluster_(&cluster) {}
@@ -46,6 +48,13 @@ struct EvacuationPlan {
 /// The plan's request allows data loss only if no node at all could continue the stream without it.
 Result<EvacuationPlan> plan_evacuation(ReconfigurationRequest request, const Configuration& active,
                                        const StatusSnapshot& snapshot, const ClusterState& cluster);
+
+/// `promotion_counts` has the unfinished promotions on the machine of each target. Returns the
+/// targets that cost more than the cheapest, by that count and by the log that they must first
+/// copy.
+std::set<std::string> list_costlier_targets(std::map<std::string, size_t> promotion_counts,
+                                            const Configuration& active,
+                                            const StatusSnapshot& snapshot);
 
 /// Describes the loss of a forced promotion whose term starts at `start_lsn`.
 std::string describe_lost_commits(DatabaseKind database, Lsn start_lsn);

@@ -1,4 +1,5 @@
-#include "controller/cluster_testing.h"
+#include "controller/offload_testing.h"
+#include "operator/evacuation/evacuation_plan.h"
 #include "protocol/override_term.h"
 
 namespace walwitness {
@@ -116,6 +117,16 @@ TEST_F(EvacuationTest, WaitsForTheLostMachinesOnce) {
   expect_convergence();
 }
 
+TEST_F(EvacuationTest, OverrideFollowsRefusedConnectionsAtOnce) {
+  for (const auto& [name, stream] : streams_) get_node("home", name).crash();
+  world_.run_for(200ms);
+  for (const char* host : {"host-home-0", "host-home-1"}) processes_.at(host)->crash();
+  const auto evacuations = evacuate({.zone = "home", .allow_data_loss = true}).value();
+  EXPECT_EQ(count_failures(evacuations), 0) << progress_;
+  EXPECT_THAT(progress_, HasSubstr("6 nodes do not answer"));
+  expect_convergence();
+}
+
 TEST_F(EvacuationTest, OverrideWaitsForAReplicaThatAnsweredTheSurvey) {
   for (const char* stream : {"s0", "s1"}) partition("host-home-0", std::string(stream) + "-east");
   world_.run_for(500ms);
@@ -156,6 +167,60 @@ TEST_F(EvacuationTest, RefusesAnUnknownOrContradictoryScope) {
               has_error(ErrorCode::kNotFound, "zone south"));
   EXPECT_THAT(evacuate({.zone = "home", .target_zone = "home"}),
               has_error(ErrorCode::kInvalidArgument, "are both home"));
+}
+
+TEST_F(EvacuationTest, DryRunAndRealRunRefuseATargetThatFailsTheReadinessCheck) {
+  partition("s0-east", "host-home-0");
+  for (const bool is_dry_run : {true, false}) {
+    const auto evacuations =
+        evacuate({.zone = "home", .target_zone = "east", .is_dry_run = is_dry_run}).value();
+    EXPECT_EQ(count_failures(evacuations), 1) << progress_;
+    EXPECT_THAT(evacuations[0].status, has_error(ErrorCode::kUnavailable, "s0-east is not ready"));
+    EXPECT_EQ(get_active("s0").primary.name, "s0-home");
+  }
+}
+
+TEST_F(OffloadClusterTest, DryRunAndEvacuationAgreeWhileTheObjectStoreIsDown) {
+  const auto evacuate = [&](bool is_dry_run) {
+    const EvacuateRequest request{
+        .zone = "home", .is_dry_run = is_dry_run, .allow_data_loss = true};
+    return run_command<std::vector<StreamEvacuation>>(&Operator::evacuate, request).value().at(0);
+  };
+  offload_backlog();
+  processes_.at("controller-west")->crash();
+  server_.options.is_down = true;
+  for (const char* name : {"s0-home", "s0-east"}) get_machine(name).lose_power();
+  get_node("west").process->resume();
+  world_.run_for(10s);
+  const Term claimed_term = get_record().claimed_term;
+  for (const bool is_dry_run : {true, false}) {
+    EXPECT_THAT(evacuate(is_dry_run).status,
+                has_error(ErrorCode::kUnavailable, "s0-west needs offloaded log"));
+  }
+  EXPECT_EQ(get_record().claimed_term, claimed_term);
+
+  server_.options.is_down = false;
+  world_.run_for(5s);
+  for (const bool is_dry_run : {true, false}) {
+    const StreamEvacuation evacuation = evacuate(is_dry_run);
+    EXPECT_EQ(evacuation.primary, "s0-west") << progress_;
+    EXPECT_EQ(evacuation.data_loss, "");
+  }
+  expect_convergence();
+}
+
+TEST(EvacuationPlanTest, WeighsACopyAgainstTheLoadOfAMachine) {
+  StatusSnapshot snapshot;
+  snapshot.databases = {{"east", make_database_status("east", 400)},
+                        {"west", make_database_status("west", 399)}};
+  const auto list_targets = [&](size_t east_count) {
+    return list_costlier_targets({{"east", east_count}, {"west", 2}}, make_base(), snapshot);
+  };
+  EXPECT_THAT(list_targets(5), testing::ElementsAre("west"));
+  EXPECT_THAT(list_targets(20), testing::ElementsAre("east"));
+  snapshot.databases.clear();
+  EXPECT_THAT(list_targets(2), testing::IsEmpty());
+  EXPECT_THAT(list_targets(3), testing::ElementsAre("east"));
 }
 
 class InterruptedEvacuationTest : public EvacuationTest, public testing::WithParamInterface<int> {};

@@ -21,12 +21,12 @@ bool has_answer(const std::map<std::string, Result<NodeStatus>>& answers, const 
 }  // namespace
 
 NodeSurvey::NodeSurvey(const ControlContext& context, ClusterState& cluster,
-                       std::vector<Configuration> streams, bool probes_all_nodes, Task on_done)
+                       std::vector<Configuration> streams, bool expects_failures, Task on_done)
     : context_(context),
       cluster_(cluster),
       streams_(std::move(streams)),
-      probes_all_nodes_(probes_all_nodes),
       on_done_(std::move(on_done)),
+      round_count_(expects_failures ? 1 : 0),
       timeout_(context.options.probe_timeout) {
   for (Configuration& active : streams_) cluster.refresh_addresses(active);
   start_round();
@@ -34,11 +34,11 @@ NodeSurvey::NodeSurvey(const ControlContext& context, ClusterState& cluster,
 
 void NodeSurvey::start_round() {
   ++round_count_;
-  has_round_answer_ = has_control_failed_ = false;
+  is_round_inconclusive_ = has_control_failed_ = has_round_ended_ = false;
   // The first round only selects the streams whose nodes are probed, so it needs no full timeout.
   probe_hosts(round_count_ == 1 ? timeout_ / 2 : timeout_);
   if (round_count_ > 1) probe_databases();
-  if (round_count_ > 2 && outstanding_count_ > 0 && control_probe_) start_control_login();
+  if (round_count_ > 2 && outstanding_count_ > 0 && !databases_.empty()) start_control_login();
   // Ends the round even if there was nothing to probe.
   ++outstanding_count_;
   context_.loop.defer(lifetime_.guard([this] { count_probe(); }));
@@ -59,7 +59,7 @@ void NodeSurvey::probe_hosts(Duration timeout) {
     auto on_status = [this, name](const Result<HostStatus>& status) {
       cluster_.record_host_status(name, status);
       hosts_.insert_or_assign(name, status);
-      has_round_answer_ |= status.has_value();
+      is_round_inconclusive_ |= status.has_value();
       count_probe();
     };
     context_.nodes.get_host_status({name, address}, "", timeout, lifetime_.guard(on_status));
@@ -77,28 +77,30 @@ void NodeSurvey::probe_databases() {
           probe_database({&active, node}, timeout_, false);
       } else if (is_failed && cluster_.get_zone(node.name) == zone) {
         probe_database({&active, node}, timeout_, false);
-      } else if (is_failed || probes_all_nodes_) {
+      } else if (is_failed) {
         queue_.push_back({&active, node});
       }
     }
   }
-  for (size_t index = 0; index < kMaxLoginCount; ++index) start_queued_probe();
+  start_queued_probes();
 }
 
-void NodeSurvey::start_queued_probe() {
-  if (queue_.empty()) return;
-  probe_database(queue_.front(), context_.options.request_timeout, true);
-  queue_.pop_front();
+void NodeSurvey::start_queued_probes() {
+  for (; !queue_.empty() && running_login_count_ < kMaxLoginCount; queue_.pop_front()) {
+    probe_database(queue_.front(), context_.options.request_timeout, true);
+  }
 }
 
 void NodeSurvey::probe_database(const Probe& probe, Duration timeout, bool is_queued) {
-  ++outstanding_count_;
+  ++(is_queued ? running_login_count_ : outstanding_count_);
   auto on_status = [this, probe, is_queued](const Result<DatabaseStatus>& status) {
     databases_.insert_or_assign(probe.node.name, status);
-    has_round_answer_ |= status.has_value();
+    is_round_inconclusive_ |= status.has_value() != is_queued;
     if (status) control_probe_ = probe;
-    if (is_queued) start_queued_probe();
-    count_probe();
+    if (!is_queued) return count_probe();
+    --running_login_count_;
+    start_queued_probes();
+    if (has_round_ended_) review_end();
   };
   context_.nodes.get_database_status(*probe.active, probe.node, timeout,
                                      lifetime_.guard(on_status));
@@ -106,6 +108,8 @@ void NodeSurvey::probe_database(const Probe& probe, Duration timeout, bool is_qu
 
 /// It starts last, so it waits behind every other handshake of the round.
 void NodeSurvey::start_control_login() {
+  has_control_failed_ = !control_probe_;
+  if (has_control_failed_) return;
   ++outstanding_count_;
   control_nodes_ = std::make_unique<NodeClient>(context_.loop, context_.options.driver_factories);
   control_nodes_->get_database_status(*control_probe_->active, control_probe_->node, timeout_,
@@ -121,13 +125,20 @@ void NodeSurvey::count_probe() {
 }
 
 void NodeSurvey::end_round() {
-  const bool is_congested = has_control_failed_ || (!control_probe_ && !databases_.empty());
-  if (round_count_ <= 2) return start_round();
+  has_round_ended_ = true;
+  review_end();
+}
+
+void NodeSurvey::review_end() {
+  // Refused probes end a round before any node for the next control login is known.
+  if (!control_probe_ && running_login_count_ > 0) return;
   const bool may_double =
-      is_congested && timeout_ < kMaxTimeoutFactor * context_.options.probe_timeout;
+      has_control_failed_ && timeout_ < kMaxTimeoutFactor * context_.options.probe_timeout;
   if (may_double) timeout_ *= 2;
-  if (has_round_answer_ || may_double) return start_round();
-  if (is_congested) std::erase_if(databases_, [](const auto& entry) { return !entry.second; });
+  if (round_count_ <= 2 || is_round_inconclusive_ || may_double) return start_round();
+  if (running_login_count_ > 0) return;
+  if (has_control_failed_)
+    std::erase_if(databases_, [](const auto& entry) { return !entry.second; });
   std::exchange(on_done_, {})();
 }
 

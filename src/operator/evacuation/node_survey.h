@@ -11,16 +11,17 @@ namespace walwitness {
 /// Finds out once, for many streams, which of their nodes are unreachable.
 ///
 /// The first round asks every log host. The second adds the database nodes of each stream whose
-/// primary no witness hears, and later ones repeat the probes that have failed. Hundreds of logins
-/// at once can delay each other past a timeout, and an override must not take that for a failure.
+/// primary no witness hears, and later ones repeat the probes that have failed. The logins to nodes
+/// outside the primary's zone are queued, and overlap the rounds. Hundreds of logins at once can
+/// delay each other past a timeout, and an override must not take that for a failure.
 /// So the survey ends only after a round in which no further node has answered, and in which a
 /// control login to a running node has succeeded. Without such a round, no failure is reported.
 class NodeSurvey {
  public:
-  /// With `probes_all_nodes`, it probes the database nodes of all `streams`. The health of each log
-  /// host is recorded in `cluster`. `on_done` runs in a later event.
+  /// With `expects_failures`, it begins with the second round, for all `streams`. The health of
+  /// each log host is recorded in `cluster`. `on_done` runs in a later event.
   NodeSurvey(const ControlContext& context, ClusterState& cluster,
-             std::vector<Configuration> streams, bool probes_all_nodes, Task on_done);
+             std::vector<Configuration> streams, bool expects_failures, Task on_done);
 
   /// Returns true if every listed witness has answered, and one that serves hears the primary.
   bool is_committing(const Configuration& active) const;
@@ -39,25 +40,28 @@ class NodeSurvey {
   void probe_hosts(Duration timeout);
   void probe_databases();
   void probe_database(const Probe& probe, Duration timeout, bool is_queued);
-  void start_queued_probe();
+  void start_queued_probes();
   void start_control_login();
   void count_probe();
   void end_round();
+  void review_end();
 
   ControlContext context_;
   ClusterState& cluster_;
   std::vector<Configuration> streams_;
-  const bool probes_all_nodes_;
   Task on_done_;
   std::map<std::string, Result<HostStatus>> hosts_;
   std::map<std::string, Result<DatabaseStatus>> databases_;
   size_t round_count_ = 0;
   size_t outstanding_count_ = 0;
   Duration timeout_;
-  bool has_round_answer_ = false;
+  /// A repeated probe has succeeded, or a queued one has failed, since the round began.
+  bool is_round_inconclusive_ = false;
+  bool has_round_ended_ = false;
   bool has_control_failed_ = false;
   /// Nodes that are expected to answer.
   std::deque<Probe> queue_;
+  size_t running_login_count_ = 0;
   /// The last database node that has answered.
   std::optional<Probe> control_probe_;
   /// Has no open connection at the start of a round.

@@ -173,9 +173,11 @@ void check_patroni_leader(Registry& registry, const Configuration& configuration
     if (!entries) return on_done(make_error(entries.error()));
     // No leader can keep its key while its promotion waits for the operator's decision.
     if (entries->empty() ? is_forced : entries->front().value == node) return on_done({});
-    on_done(make_error(ErrorCode::kInvalidArgument,
-                       "{} is not the cluster manager's leader: {} is {}; switch over there", node,
-                       key, entries->empty() ? "not set" : entries->front().value));
+    on_done(
+        make_error(ErrorCode::kInvalidArgument,
+                   "{} is not the cluster manager's leader: {} is {}; switch over there{}", node,
+                   key, entries->empty() ? "not set" : entries->front().value,
+                   is_forced ? ", or if that node has failed, wait until its key expires" : ""));
   };
   registry.read(key, Registry::Match::kKey, std::move(on_read));
 }
