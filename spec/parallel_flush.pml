@@ -159,7 +159,7 @@ inline lose_memory(new_end_lsn) {
     has_postmaster_restarted = true; is_stopped = true; \
     lose_memory(position) \
   }
-/* The agent, or a rejoin, continues the WAL of a stopped server with a witness's. */
+/* The agent continues the WAL of a stopped server with a witness's. */
 #define COMPLETE_WAL(index) \
   d_step { \
     is_stopped && FLUSH_LSN < logs[index].flush_lsn && \
@@ -281,12 +281,13 @@ proctype run_witness(byte index) provided (!is_activated) {
 /* A primary that is not sealed can still act on the reports that it has. */
 #define PENDING_LSN(index) \
   (is_primary_sealed || !IS_COUNTED(index) -> 0 : MIN(insert_lsn, witnesses[index].report_lsn))
-/* pg_rewind assumes that the former primary's log is the stream's up to the fork. A rejoin first
- * compares the last record below that, and otherwise takes a base backup. */
+/* pg_rewind assumes that the former primary's log is the stream's up to the fork. A rejoin can pass
+ * it any earlier position, and first compares the last record below the one that it passes. */
 #define FORK_LSN MIN(FLUSH_LSN, end_lsn)
-#define IS_REWOUND \
-  (PATRONI || !HAS(REJOIN_COMPARISON) || FORK_LSN == 0 || \
-   logs[PRIMARY].records[FORK_LSN - 1] == logs[reference].records[FORK_LSN - 1])
+#define IS_REWOUND_TO(position) \
+  (PATRONI || !HAS(REJOIN_COMPARISON) -> position == FORK_LSN : position <= FORK_LSN && \
+   AGREES_AT(logs[PRIMARY], logs[reference], (position - 1), position))
+#define IS_REWIND_SAFE(position) (!IS_REWOUND_TO(position) || SURVIVES(logs[PRIMARY], position))
 
 proctype run_controller() provided (!is_activated) {
   do
@@ -316,7 +317,8 @@ proctype run_controller() provided (!is_activated) {
        REQUIRE(replica_shows_commits, is_forced || SURVIVES(logs[STANDBY], STANDBY_LSN));
        REQUIRE(log_is_unique, SURVIVES(logs[0], KEPT_LSN(0)) && SURVIVES(logs[1], KEPT_LSN(1)));
        REQUIRE(rejoined_log_is_shared,
-               PATRONI && has_old_disk || !IS_REWOUND || SURVIVES(logs[PRIMARY], FORK_LSN))
+               PATRONI && has_old_disk || IS_REWIND_SAFE(1) && IS_REWIND_SAFE(2) &&
+               IS_REWIND_SAFE(3) && IS_REWIND_SAFE(4))
      }
   od
 }

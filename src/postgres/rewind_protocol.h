@@ -5,5 +5,7 @@ namespace walwitness::postgres {
 
 /// The number of the first WAL segment that a pg_rewind session needs.
 inline constexpr char kRewindSegmentSetting[] = "walwitness_rewind.first_segment";
+/// "TIMELINE:LSN": where pg_rewind must assume that the source left that timeline.
+inline constexpr char kRewindForkSetting[] = "walwitness_rewind.fork";
 
 }  // namespace walwitness::postgres

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
 from postgres_lab import retry_sql
+from postgres_rejoin import run_rejoin
 from postgres_stream import parse_lsn
 from standalone_postgres import POSTGRES_DIRECTORY
 
@@ -160,13 +161,21 @@ def test_failover_takes_unflushed_wal_and_rejoin_needs_no_backup(start_parallel,
     assert lab.get_stream()["parallel_flush_problem"] == ""
 
 
-def test_primary_that_starts_without_its_unflushed_wal_is_replaced(start_parallel):
+@pytest.mark.parametrize("padding_bytes", [0, 200_000])
+def test_primary_that_starts_without_its_unflushed_wal_is_replaced_and_rewound(
+    start_parallel, padding_bytes
+):
+    """With padding, the node's own WAL begins in the segment before that of the promotion."""
     lab, workload = start_parallel()
+    lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     with lab.pause_nodes(*CONTROLLERS):
-        with hold_commit(lab):
+        with hold_commit(lab, padding_bytes):
             lab.kill_nodes(HOME_NODE)
         lab.start_nodes(HOME_NODE)
         assert HELD_ROW not in list_rows(lab, HOME_NODE)
+        # Only the node's own WAL shows that the rewind must restore this table.
+        options = "-c walwitness.administrative=on -c synchronous_commit=local"
+        lab.query(HOME_NODE, "DELETE FROM payment RETURNING id", options=options)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert HELD_ROW in list_rows(lab, EAST_NODE)
 
@@ -174,7 +183,24 @@ def test_primary_that_starts_without_its_unflushed_wal_is_replaced(start_paralle
     backup_count = lab.count_base_backups()
     lab.start_nodes(HOME_NODE)
     workload.verify_nodes()
-    assert lab.count_base_backups() == backup_count + 1
+    assert lab.count_base_backups() == backup_count
+    assert HELD_ROW in list_rows(lab, HOME_NODE)
+    assert lab.query(HOME_NODE, "SELECT id FROM payment") == [1]
+
+
+def test_rejoin_after_an_override_takes_missing_unflushed_wal_for_no_damage(start_parallel):
+    lab, workload = start_parallel("--no-auto-failover")
+    with hold_commit(lab):
+        lab.kill_nodes(LOG_HOST)
+        lab.kill_nodes(HOME_NODE)
+    lab.clear_tmpfs_state(LOG_HOST)
+    lab.recover_nodes(LOG_HOST)
+    lab.retry_walwitness("promote", STREAM, "--trust-disk")
+    backup_count = lab.count_base_backups()
+    run_rejoin(lab, HOME_NODE)
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+    assert lab.count_base_backups() == backup_count
 
 
 def test_agent_keeps_the_primary_after_a_power_loss_of_its_zone(start_parallel):

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "io/file_descriptor.h"
 #include "io/local_files.h"
+#include "operator/command.h"
 #include "postgres/naming.h"
 #include "postgres/rewind_protocol.h"
 #include "postgres/session_options.h"
@@ -235,7 +236,7 @@ class Rejoin {
     RETURN_IF_ERROR(check_other_primaries(client_, active_, directory_));
     RETURN_IF_ERROR(check_no_override(directory_, data));
     const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
-    RETURN_IF_ERROR(check_override_record(directory_, fork_lsn));
+    RETURN_IF_ERROR(check_override_record(directory_, limit_to_early_fork(data, fork_lsn)));
     return is_module_required(active_) ? Status{}
                                        : check_unconfirmed_commits(directory_, data, fork_lsn);
   }
@@ -245,6 +246,21 @@ class Rejoin {
     RETURN_IF_ERROR(check_running_server(
         client_, active_, *find_member(active_.replicas, request_.node), directory_));
     return check_exclusive_links(client_, active_, files_.list_links());
+  }
+
+  /// A standby's WAL receiver can have overwritten records that the node has replayed.
+  bool may_have_early_fork(const ControlData& data) const {
+    return active_.has_parallel_flush && !data.was_standby &&
+           find_timeline(primary_.metadata, data.metadata.timeline) &&
+           find_timeline_divergence(data.metadata, primary_.metadata) != kMaxLsn;
+  }
+
+  /// Returns `lsn`, or the node's early fork if that is lower.
+  Lsn limit_to_early_fork(const ControlData& data, Lsn lsn) const {
+    if (lsn == kMaxLsn || !may_have_early_fork(data)) return lsn;
+    const Result<EarlyFork> fork =
+        find_early_fork(client_, active_, directory_, data.metadata, primary_.metadata);
+    return fork ? std::min(lsn, fork->lsn) : lsn;
   }
 
   /// Log beyond the fork is unacknowledged, unless a promotion was allowed to lose commits.
@@ -271,8 +287,9 @@ class Rejoin {
   }
 
   Result<DroppedWal> read_wal_after_fork(const ControlData& data, size_t max_record_count) const {
-    ASSIGN_OR_RETURN(const Lsn start_lsn,
+    ASSIGN_OR_RETURN(Lsn start_lsn,
                      find_dropped_wal_start(directory_, data, active_, primary_.metadata));
+    start_lsn = limit_to_early_fork(data, start_lsn);
     if (start_lsn == kMaxLsn || directory_.has_file("backup_label")) {
       return DroppedWal{.start_lsn = kMaxLsn,
                         .problem = "its files do not show where it has left the stream's history"};
@@ -528,11 +545,6 @@ class Rejoin {
       ASSIGN_OR_RETURN(const bool can_recover_as_standby, is_standby_on_history(data));
       if (!can_recover_as_standby) {
         filesystem::remove(directory_.get_path() / "standby.signal");
-        // Without it, check_common_log finds a node that lacked part of that WAL.
-        const Status completion =
-            complete_former_primary_wal(client_, active_, directory_, primary_.metadata);
-        if (!completion)
-          report_progress("its WAL may be incomplete: " + completion.error().message);
         RETURN_IF_ERROR(directory_.run_crash_recovery());
         ASSIGN_OR_RETURN(data, directory_.read_control_data());
       }
@@ -543,7 +555,7 @@ class Rejoin {
       report_progress("the node is already a standby on the stream's history");
       return {};
     }
-    RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn_));
+    RETURN_IF_ERROR(verify_fork(data));
     // A shutdown checkpoint is the last record, and pg_rewind would find nothing to do.
     if (!is_broken && data.is_shut_down && !data.was_standby && data.checkpoint_lsn < fork_lsn_) {
       RETURN_IF_ERROR(check_log_continues(data));
@@ -557,9 +569,14 @@ class Rejoin {
         make_login(active_, active_.primary.address, get_setting(active_, kAdminUserSetting)));
     login["dbname"] = get_setting(active_, kDatabaseSetting);
     login["application_name"] = "walwitness_rewind";
-    login["options"] = make_session_options(
+    std::string options =
         fmt::format("-c walwitness.administrative=on -c {}={}", kRewindSegmentSetting,
-                    fork_lsn_.value / data.metadata.segment_bytes));
+                    fork_lsn_.value / data.metadata.segment_bytes);
+    if (!lost_wal_.empty()) {
+      options += fmt::format(" -c {}={}:{}", kRewindForkSetting, data.metadata.timeline,
+                             format_lsn(fork_lsn_));
+    }
+    login["options"] = make_session_options(options);
     const std::string conninfo = format_conninfo(login);
     if (has_other_standby() && files_.save_local_files()) {
       RETURN_IF_ERROR(files_.mark_incomplete(active_.system_id));
@@ -570,6 +587,17 @@ class Rejoin {
         tablespaces_, monitor_copy("copying the data, which stays until its rewind ends", false)));
     RETURN_IF_ERROR(rewind_and_keep_log(files_.get_copy(), conninfo, data.metadata, fork_lsn_));
     return install_copy();
+  }
+
+  /// Lowers fork_lsn_ for a former primary that has lost WAL which it had sent before its flush.
+  Status verify_fork(const ControlData& data) {
+    Status status = check_common_log(data.metadata, fork_lsn_);
+    if (status || is_transient(status.error()) || !may_have_early_fork(data)) return status;
+    ASSIGN_OR_RETURN(EarlyFork fork, find_early_fork(client_, active_, directory_, data.metadata,
+                                                     primary_.metadata));
+    fork_lsn_ = fork.lsn;
+    lost_wal_ = std::move(fork.stream_wal);
+    return check_common_log(data.metadata, fork_lsn_);
   }
 
   /// Before a checkpoint, pg_rewind 15 can read the primary's previous timeline. One that outlasts
@@ -644,6 +672,8 @@ class Rejoin {
       if (filesystem::exists(wal_directory / name)) continue;
       link_or_copy_file(kept_directory / name, wal_directory / name);
     }
+    // pg_rewind keeps the node's own segments if the primary lacks them.
+    RETURN_IF_ERROR(replace_wal(target, metadata, fork_lsn, lost_wal_, /*may_create=*/false));
     RETURN_IF_ERROR(fetch_replay_log(target, fork_lsn));
     remove_orphaned_status_files(wal_directory);
     RETURN_IF_ERROR(target.sync_files());
@@ -657,6 +687,12 @@ class Rejoin {
     ASSIGN_OR_RETURN(const std::string label, read_file(target.get_path() / "backup_label"));
     const std::string location = label.substr(std::min(kPrefix.size(), label.size()));
     ASSIGN_OR_RETURN(const Lsn redo_lsn, parse_lsn(location.substr(0, location.find(' '))));
+    // pg_rewind ignores an early fork unless the primary has the module of this release.
+    if (!lost_wal_.empty() && redo_lsn >= fork_lsn) {
+      return make_error(ErrorCode::kHistoryDiverged,
+                        "pg_rewind has chosen the checkpoint at {}, which is not below {}",
+                        format_lsn(redo_lsn), format_lsn(fork_lsn));
+    }
     return fetch_primary_segments(client_, active_, primary_.metadata, redo_lsn, fork_lsn,
                                   target.get_path() / "pg_wal");
   }
@@ -836,6 +872,8 @@ class Rejoin {
   NodeState primary_;
   /// Where the node's history leaves the primary's. Set by reuse_data.
   Lsn fork_lsn_;
+  /// The stream's WAL from there to the end of the node's timeline. Set by verify_fork.
+  std::string lost_wal_;
   TablespaceLayout tablespaces_;
   /// The witness's commit_lsn, and when check_witness_log first saw it.
   Lsn stall_lsn_;

@@ -8,6 +8,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres/wal_format.h"
 #include "postgres_control/rejoin/local_wal.h"
+#include "postgres_control/rejoin/wal_reader.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -72,6 +73,11 @@ Result<Lsn> find_first_difference(const DataDirectory& directory, const ClusterM
   return difference_lsn;
 }
 
+/// A node that differs at `begin_lsn` has an old disk, unless the segment was never written.
+bool has_prefix(const ClusterMetadata& node, Lsn begin_lsn, Lsn difference_lsn) {
+  return difference_lsn > begin_lsn || begin_lsn.value % node.segment_bytes == 0;
+}
+
 /// Returns true if a page of `wal`, which starts at a page boundary, is from a later timeline.
 bool has_later_timeline(const ClusterMetadata& node, std::string_view wal) {
   for (size_t offset = 0; offset + sizeof(PageHeader) <= wal.size(); offset += node.page_bytes) {
@@ -84,22 +90,16 @@ bool has_later_timeline(const ClusterMetadata& node, std::string_view wal) {
 Status append_missing_wal(ClusterClient& client, const DataDirectory& directory,
                           const ClusterMetadata& node, Lsn begin_lsn, std::string_view wal) {
   ASSIGN_OR_RETURN(const Lsn missing_lsn, find_first_difference(directory, node, begin_lsn, wal));
-  // A node that differs from the start has an old disk, unless the segment was never written.
-  const bool has_prefix = missing_lsn > begin_lsn || begin_lsn.value % node.segment_bytes == 0;
-  if (missing_lsn == kMaxLsn || !has_prefix || has_later_timeline(node, wal)) return {};
+  if (missing_lsn == kMaxLsn || !has_prefix(node, begin_lsn, missing_lsn) ||
+      has_later_timeline(node, wal))
+    return {};
   ASSIGN_OR_RETURN(const bool has_own_record,
                    has_record_after(directory.get_path() / "pg_wal", node, missing_lsn));
   if (has_own_record) return {};
   client.report_progress(fmt::format("appending the WAL from {} to {}, which was not flushed here",
                                      format_lsn(missing_lsn), format_lsn(begin_lsn + wal.size())));
-  // The rest of a segment becomes zeros, since recovery would reach any later record in it now.
-  const auto write = [&](const filesystem::path& path, Lsn lsn, std::string_view part) -> Status {
-    ASSIGN_OR_RETURN(std::string segment, read_segment(path));
-    segment.resize(lsn.value % node.segment_bytes);
-    segment.append(part).resize(node.segment_bytes);
-    return write_file(path, segment);
-  };
-  return visit_segments(directory, node, missing_lsn, wal.substr(missing_lsn - begin_lsn), write);
+  return replace_wal(directory, node, missing_lsn, wal.substr(missing_lsn - begin_lsn),
+                     /*may_create=*/true);
 }
 
 }  // namespace
@@ -131,16 +131,46 @@ Status complete_primary_wal(ClusterClient& client, const Configuration& active,
   return append_missing_wal(client, directory, *node, begin_lsn, wal);
 }
 
-Status complete_former_primary_wal(ClusterClient& client, const Configuration& active,
-                                   const DataDirectory& directory, const ClusterMetadata& primary) {
-  ASSIGN_OR_RETURN(const auto node, read_crashed_primary(active, directory));
-  const Lsn fork_lsn = node ? find_timeline_divergence(*node, primary) : kMaxLsn;
-  if (fork_lsn == kMaxLsn) return {};
-  const Lsn begin_lsn = find_flushed_lsn(*node, fork_lsn);
-  Result<std::string> wal = read_witness_log(client, active, begin_lsn, fork_lsn);
-  if (!wal) wal = read_primary_log(client, active, primary, begin_lsn, fork_lsn);
-  RETURN_IF_ERROR(wal);
-  return append_missing_wal(client, directory, *node, begin_lsn, *wal);
+Result<EarlyFork> find_early_fork(ClusterClient& client, const Configuration& active,
+                                  const DataDirectory& directory, const ClusterMetadata& node,
+                                  const ClusterMetadata& primary) {
+  const Lsn end_lsn = find_timeline_divergence(node, primary);
+  const auto read_stream_wal = [&](Lsn begin_lsn) {
+    Result<std::string> wal = read_witness_log(client, active, begin_lsn, end_lsn);
+    return wal ? wal : read_primary_log(client, active, primary, begin_lsn, end_lsn);
+  };
+  const Lsn begin_lsn = find_flushed_lsn(node, end_lsn);
+  ASSIGN_OR_RETURN(const std::string wal, read_stream_wal(begin_lsn));
+  ASSIGN_OR_RETURN(const Lsn difference_lsn,
+                   find_first_difference(directory, node, begin_lsn, wal));
+  ASSIGN_OR_RETURN(const LocalWalEnd scan,
+                   scan_local_wal(directory.get_path() / "pg_wal", node, begin_lsn,
+                                  [&](const LocalWalRecord& record) {
+                                    return record.end_lsn > std::min(difference_lsn, end_lsn);
+                                  }));
+  const Lsn lsn = scan.invalid_lsn == kMaxLsn ? scan.last_record_lsn : scan.end_lsn;
+  // A timeline's first record is flushed before its primary sends anything.
+  if (!has_prefix(node, begin_lsn, difference_lsn) ||
+      lsn <= find_timeline(node, node.timeline)->begin_lsn) {
+    return make_error(ErrorCode::kHistoryDiverged,
+                      "its log at {} differs from the stream's, which has timeline {} up to {}",
+                      format_lsn(difference_lsn), node.timeline, format_lsn(end_lsn));
+  }
+  ASSIGN_OR_RETURN(std::string stream_wal, read_stream_wal(lsn));
+  return EarlyFork{lsn, std::move(stream_wal)};
+}
+
+// Without the zeros, a recovery would continue with any later record in the segment.
+Status replace_wal(const DataDirectory& directory, const ClusterMetadata& node, Lsn begin_lsn,
+                   std::string_view wal, bool may_create) {
+  const auto write = [&](const filesystem::path& path, Lsn lsn, std::string_view part) -> Status {
+    ASSIGN_OR_RETURN(std::string segment, read_segment(path));
+    if (segment.empty() && !may_create) return {};
+    segment.resize(lsn.value % node.segment_bytes);
+    segment.append(part).resize(node.segment_bytes);
+    return write_file(path, segment);
+  };
+  return visit_segments(directory, node, begin_lsn, wal, write);
 }
 
 }  // namespace walwitness::postgres
