@@ -25,8 +25,6 @@ from postgres_node_checks import WalComparison, check_balances, check_dumps, che
 from postgres_stream import parse_lsn
 
 LAB_FLAGS = (f"--stream-cap={CAP_MEBIBYTES}MiB",)
-# With --parallel-flush, a killed primary can lack this much of the WAL that it has sent.
-MAX_UNFLUSHED_BYTES = 1 << 20
 FAULTS = {fault.__name__: fault for fault in FAILOVER_FAULTS + OTHER_FAULTS}
 
 
@@ -70,10 +68,11 @@ class Campaign:
                     return
                 self.run_fault(name)
 
-    def compare_wal(self, primary, standby, end_lsn):
+    def compare_wal(self, primary, standby, end_lsn, may_lack_end=False):
         directories = map(self.lab.get_data_directory, (primary, standby))
-        violations = self.wal_comparison.check_range(*directories, self.compared_lsn, end_lsn)
-        self.report.violations += violations
+        comparison = self.wal_comparison
+        check = comparison.check_unflushed_range if may_lack_end else comparison.check_range
+        self.report.violations += check(*directories, self.compared_lsn, end_lsn)
 
     def compare_wal_of_old_primary(self, old_primary):
         """Runs before a rejoin replaces the old primary's files."""
@@ -84,9 +83,7 @@ class Campaign:
         switch_lsns = (parse_lsn(line.split()[1]) for line in lines if line)
         end_lsn = next((lsn for lsn in switch_lsns if lsn >= self.compared_lsn), None)
         if primary != old_primary and end_lsn:
-            if entry["has_parallel_flush"]:
-                end_lsn = max(self.compared_lsn, end_lsn - MAX_UNFLUSHED_BYTES)
-            self.compare_wal(old_primary, primary, end_lsn)
+            self.compare_wal(old_primary, primary, end_lsn, entry["has_parallel_flush"])
 
     def start_dead_nodes(self):
         """Starts the servers before the databases, whose rejoin needs them."""

@@ -162,6 +162,15 @@ def test_node_checks_fail_on_damage(campaign, tmp_path):
     segment_path = max(tmp_path.glob(f"pg_wal/*{get_segment_suffix(begin_lsn)}"))
     invert_byte(segment_path, (end_lsn - 16) % SEGMENT_BYTES)
     assert get_check_names(WalComparison().check_range(*arguments)) == {"different_wal", "waldump"}
+    check_unflushed_range = WalComparison().check_unflushed_range
+    assert get_check_names(check_unflushed_range(*arguments)) == {"different_wal", "waldump"}
+    # The copy now stands for a primary whose last record is unfinished, and then damaged.
+    arguments = (tmp_path, lab.get_data_directory(primary), begin_lsn, end_lsn)
+    for content, expected_names in ((b"\x00", set()), (b"\xff", {"different_wal"})):
+        with segment_path.open("r+b") as file:
+            file.seek((end_lsn - 16) % SEGMENT_BYTES)
+            file.write(content * 16)
+        assert get_check_names(check_unflushed_range(*arguments)) == expected_names
     shutil.rmtree(tmp_path / "pg_wal")
 
     assert get_check_names(check_pages(lab, primary)) == set()
