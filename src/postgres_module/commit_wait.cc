@@ -4,6 +4,7 @@
 #include "postgres_module/confirmation.h"
 #include "postgres_module/early_sender.h"
 #include "postgres_module/output.h"
+#include "postgres_module/polling.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
 #include "postgres_module/wait_groups.h"
@@ -31,6 +32,7 @@ bool is_blocking_logins = false;
 XLogRecPtr postponed_lsn = InvalidXLogRecPtr;
 bool is_cancel_deferred = false;
 TimestampTz canceled_statement_start_time = 0;
+PollingWait leader_wait;
 
 /// Bypasses the GUC machinery, which would allocate and add an entry to the transaction's stack.
 void set_synchronous_commit(int level) {
@@ -109,13 +111,29 @@ void wait_for_release() {
     result = sleep_in_wait_group();
   }
   if (result == GroupSleepResult::kNoGroup) open_wait_group();
+  // The sender wakes a sleeping leader with a system call, while it holds SyncRepLock.
+  const bool has_polled = leader_wait.poll_until([] { return !must_wait_for_release(); });
   while (must_wait_for_release()) {
     const long timeout_ms =
         is_blocking_logins ? TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end_time) : -1;
     if (timeout_ms == 0) break;
     wait_for_latch(timeout_ms, WAIT_EVENT_SYNC_REP);
   }
+  if (!has_polled) leader_wait.record_wakeup();
   close_wait_groups();
+}
+
+/// Call before the server takes SyncRepLock. A release of that lock wakes one sleeper, and no other
+/// release wakes any until that process has run. Its queue thus shrinks by only about 25,000
+/// processes a second, and can grow without bound. This lets the next release wake one more.
+void permit_lock_wakeup() {
+  // The private flag LW_FLAG_RELEASE_OK is the state of a new lock. The server sets it whenever it
+  // is in doubt, since it only avoids wakeups.
+  LWLock new_lock;
+  LWLockInitialize(&new_lock, SyncRepLock->tranche);
+  const uint32 release_flag = pg_atomic_read_u32(&new_lock.state);
+  pg_atomic_uint32* state = &SyncRepLock->state;
+  if ((pg_atomic_read_u32(state) & release_flag) == 0) pg_atomic_fetch_or_u32(state, release_flag);
 }
 
 /// The process is in the server's queue, and leaves it once this returns.
@@ -129,6 +147,7 @@ void handle_log_message(ErrorData* message) {
   message->output_to_client = false;
   wait_for_release();
   confirm_protected_commit(MyProc->waitLSN);
+  permit_lock_wakeup();
 }
 
 void handle_resource_release(ResourceReleasePhase phase, bool /*is_commit*/, bool is_top_level,
@@ -173,6 +192,7 @@ void begin_protected_commit(bool blocks_logins) {
   // Only the wait for synchronous replication ignores this count.
   QueryCancelHoldoffCount = 1;
   QueryCancelPending = true;
+  permit_lock_wakeup();
   request_early_send();
 }
 

@@ -1,7 +1,11 @@
+#include <poll.h>
+#include <utility>
+
 #include "postgres_module/early_sender.h"
 
 #include "postgres/module_protocol.h"
 #include "postgres_module/confirmation.h"
+#include "postgres_module/polling.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
 #include "postgres_module/wal_backup.h"
@@ -37,6 +41,9 @@ bool is_active = false;
 XLogRecPtr early_end_lsn = InvalidXLogRecPtr;
 /// A message of the server was dropped, and no later one has told the witness of that flush.
 bool has_unreported_flush = false;
+PollingWait event_wait;
+/// The server's loop has slept since the last call of `flush_stream`.
+bool has_slept = false;
 
 /// The flush also lets the witness reconnect, and keeps the WAL if the postmaster was killed.
 void release_sender(int /*exit_code*/, Datum /*argument*/) {
@@ -125,17 +132,33 @@ void queue_flush_report() {
   queue_message();
 }
 
+/// Spares the next commit or reply the wakeup of this process, and the commit a system call.
+void poll_for_event() {
+  const auto has_flushed_wal = [] { return GetFlushRecPtr(nullptr) > MyWalSnd->sentPtr; };
+  // The socket is the first field of Port.
+  pollfd input{.fd = *reinterpret_cast<pgsocket*>(MyProcPort), .events = POLLIN};
+  const volatile Latch* latch = MyLatch;
+  // Since PostgreSQL 16, a flush sets only the latches of sleeping senders.
+  has_slept = !has_flushed_wal() &&
+              !event_wait.poll_until([&] { return latch->is_set || poll(&input, 1, 0) != 0; }) &&
+              !has_flushed_wal();
+  if (!has_slept) SetLatch(MyLatch);
+}
+
 /// The server calls this in each iteration of WalSndLoop, after it has read the replies.
 int flush_stream() {
   const int status = next_methods->flush_if_writable();
   if (!is_active || status != 0) return status;
+  if (std::exchange(has_slept, false)) event_wait.record_wakeup();
   if (!next_methods->is_send_pending()) queue_early_wal();
   if (has_unreported_flush) queue_flush_report();
   // The witness cannot tell whether a page boundary ends a commit, so the WAL writer must pass it.
   if (MyWalSnd->sentPtr % XLOG_BLCKSZ == 0 && MyWalSnd->sentPtr < early_end_lsn) {
     XLogSetAsyncXactLSN(early_end_lsn);
   }
-  return next_methods->flush_if_writable();
+  if (next_methods->flush_if_writable() != 0) return EOF;
+  if (!next_methods->is_send_pending()) poll_for_event();
+  return 0;
 }
 
 /// The witness verifies each record, so it has stored no such bytes.
