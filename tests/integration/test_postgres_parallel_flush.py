@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
 from postgres_lab import retry_sql
+from postgres_node_checks import SEGMENT_BYTES, read_segment
 from postgres_rejoin import run_rejoin
 from postgres_stream import parse_lsn
 from standalone_postgres import POSTGRES_DIRECTORY
@@ -17,7 +18,6 @@ from standalone_postgres import POSTGRES_DIRECTORY
 FLAGS = ("--parallel-flush", "--replicas=1", "--region-rtt=0ms")
 HELD_ROW = -1
 WRITE_BACK_MESSAGE = "which was sent before its flush"
-SEGMENT_BYTES = 16 << 20
 
 
 @pytest.fixture
@@ -41,6 +41,17 @@ def list_rows(lab, name):
     return retry_sql(lambda: lab.query(name, "SELECT id FROM ledger"), f"{name} answers")
 
 
+def has_unwritten_wal(lab, lsn, padding_bytes):
+    """Returns whether the primary lacks the commit that follows `lsn`, and with `padding_bytes`,
+    the end of that segment. A write of a page includes the records above its own position."""
+    write_lsn = read_lsn(lab, "pg_current_wal_lsn")
+    if padding_bytes:
+        return write_lsn // SEGMENT_BYTES == lsn // SEGMENT_BYTES
+    offset = write_lsn % SEGMENT_BYTES
+    segment = read_segment(lab.get_data_directory(HOME_NODE), write_lsn - offset) or b""
+    return write_lsn <= lsn and not any(segment[offset:offset + 8])
+
+
 @contextlib.contextmanager
 def hold_commit(lab, padding_bytes=0):
     """Stops a commit of HELD_ROW before the primary writes it. Yields the backend's PID and the
@@ -48,28 +59,35 @@ def hold_commit(lab, padding_bytes=0):
     directory = lab.get_data_directory(HOME_NODE)
     reached_path = directory / "slow_call_reached"
     connection = lab.connect(HOME_NODE)
+    padding_statement = "SELECT pg_logical_emit_message(true, 'test', repeat('x', %s));"
 
     def commit():
         with contextlib.suppress(psycopg.Error):
-            connection.execute("COMMIT")
+            connection.execute((padding_statement % padding_bytes) * bool(padding_bytes) + "COMMIT")
 
-    (directory / "slow_pwrite").write_text("COMMIT")
-    # Another process can flush the commit first.
-    while not reached_path.exists():
+    def release_commit():
+        (directory / "slow_pwrite").unlink(missing_ok=True)
+        reached_path.unlink(missing_ok=True)
+
+    while True:
+        (directory / "slow_pwrite").write_text("COMMIT")
         connection.execute("DELETE FROM ledger WHERE id = %s", (HELD_ROW,))
         connection.execute("BEGIN")
         if padding_bytes:
             remaining_bytes = -read_lsn(lab, "pg_current_wal_insert_lsn") % SEGMENT_BYTES
-            statement = "SELECT pg_logical_emit_message(true, 'test', repeat('x', %s))"
             size = (remaining_bytes * 8168 // 8192 - padding_bytes // 2) % SEGMENT_BYTES
-            lab.query(HOME_NODE, statement % size, options="")
-            connection.execute(statement % padding_bytes)
+            lab.query(HOME_NODE, padding_statement % size, options="")
         connection.execute("INSERT INTO ledger VALUES (%s)", (HELD_ROW,))
         lsn = read_lsn(lab, "pg_current_wal_insert_lsn")
         client = threading.Thread(target=commit, daemon=True)
         client.start()
         wait_until(lambda: reached_path.exists() or not client.is_alive(), "the commit is held")
-    lsn = max(lsn, read_lsn(lab, "pg_current_wal_flush_lsn"))
+        # Another process can write the commit first.
+        if reached_path.exists() and has_unwritten_wal(lab, lsn, padding_bytes):
+            break
+        release_commit()
+        client.join()
+    lsn = max(lsn + padding_bytes, read_lsn(lab, "pg_current_wal_flush_lsn"))
     lab.wait_for_stream(
         "the witnesses have unflushed WAL",
         lambda entry: all(witness["flush_lsn"] > lsn for witness in entry["witnesses"]),
@@ -77,8 +95,7 @@ def hold_commit(lab, padding_bytes=0):
     try:
         yield connection.info.backend_pid, client
     finally:
-        (directory / "slow_pwrite").unlink(missing_ok=True)
-        reached_path.unlink(missing_ok=True)
+        release_commit()
     client.join()
     connection.close()
 
