@@ -36,8 +36,15 @@ Status print_status(const ClusterStatus& full_status, const StatusOptions& optio
     return make_error(ErrorCode::kDataLoss, "etcd has lost writes");
   }
   const size_t problem_count = std::ranges::count_if(status.streams, has_problem);
-  if (!options.is_check || problem_count == 0) return {};
-  return make_error(ErrorCode::kUnavailable, "streams with a problem: {}", problem_count);
+  if (!options.is_check) return {};
+  if (problem_count > 0)
+    return make_error(ErrorCode::kUnavailable, "streams with a problem: {}", problem_count);
+  for (const HostSummary& host : status.hosts) {
+    if (host.orphans.empty()) continue;
+    return make_error(ErrorCode::kUnavailable, "the deleted stream {} has orphaned log",
+                      host.orphans.front().stream);
+  }
+  return {};
 }
 
 Status run_status(StatusOptions options) {
@@ -79,7 +86,7 @@ void add_status_command(CLI::App& program) {
   command.add_option("STREAM", options->streams, "Show only these streams");
   command.add_flag("--problems", options->needs_problem,
                    "Show only streams that do not serve, are throttled or unprotected, or have a "
-                   "replica that is not promotable");
+                   "replica that is not promotable, a node that needs a restart, or orphaned log");
   CLI::Option* check = command.add_flag(
       "--check", options->is_check,
       "Exit with status 1 if a stream has such a problem, or etcd has lost writes");

@@ -234,7 +234,8 @@ bool has_problem(const StreamSummary& stream) {
   return stream.state != "serving" || !stream.status.unprotected_reason.empty() ||
          !stream.status.throttle_reason.empty() || !stream.witness_problem.empty() ||
          !stream.latency_problem.empty() || !stream.status.archive.describe_problem().empty() ||
-         !stream.status.offload_error.empty() ||
+         !stream.status.offload_error.empty() || !stream.pending_restarts.empty() ||
+         !stream.orphans.empty() ||
          std::ranges::any_of(stream.replicas, [](const ReplicaSummary& replica) {
            return !replica.unpromotable_reason.empty() || replica.status.is_falling_behind;
          });
@@ -295,7 +296,7 @@ std::string describe_orphan(const OrphanStatus& orphan) {
                                         orphan.stream, orphan.term, orphan.start_lsn)
                           : "journal export";
   return fmt::format(
-      "stream {0} has orphaned log: {1} keeps {2} of term {3} that an override dropped, which can "
+      "stream {0} has orphaned log: {1} keeps {2} of term {3} outside its history, which can "
       "hold acknowledged commits; save it with '{4}', then run 'stream "
       "discard-orphaned {0}'",
       orphan.stream, orphan.is_offloaded ? "the object store" : orphan.host,

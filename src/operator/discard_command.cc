@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/units.h"
 #include "operator/commands.h"
 
@@ -16,6 +18,7 @@ class DiscardOrphanedCommand final : public Command {
       return std::exchange(on_done_, {})(make_error(status.error()));
     }
     cluster_ = {};
+    problems_.clear();
     read_cluster(cluster_, {kNodeKeyPrefix, kStreamKeyPrefix + stream_}, [this](Status status) {
       if (!status) return retry_or_fail(status.error(), on_done_);
       outstanding_count_ = 1;
@@ -31,14 +34,14 @@ class DiscardOrphanedCommand final : public Command {
   void query_host(const Member& host) {
     ++outstanding_count_;
     auto on_status = [this, host](const Result<HostStatus>& status) {
-      if (status && !status->orphans.empty()) return discard_log(host);
       if (!status) {
-        report_progress(fmt::format(
-            "warning: log host {} does not answer ({}); if it returns with orphaned log, repeat "
-            "this command",
-            host.name, status.error().message));
+        problems_.push_back(
+            fmt::format("log host {} does not answer ({})", host.name, status.error().message));
+      } else if (!status->object_store_error.empty()) {
+        problems_.push_back(fmt::format("log host {} cannot use its object store ({})", host.name,
+                                        status->object_store_error));
       }
-      count_answer();
+      status && !status->orphans.empty() ? discard_log(host) : count_answer();
     };
     context_.nodes.get_host_status(host, stream_, options_.status_timeout,
                                    lifetime_.guard(on_status));
@@ -65,6 +68,13 @@ class DiscardOrphanedCommand final : public Command {
     if (const std::optional<Error> error = std::exchange(error_, std::nullopt)) {
       return retry_or_fail(*error, on_done_);
     }
+    if (!problems_.empty()) {
+      return std::exchange(on_done_, {})(make_error(
+          ErrorCode::kUnavailable,
+          "deleted {}, but orphaned log of stream {} can remain: {}; repeat this command after the "
+          "repair, or after the removal of a log host that is lost",
+          format_size(byte_count_), stream_, fmt::join(problems_, "; ")));
+    }
     // Orphaned log outlasts the deletion of its stream.
     if (byte_count_ == 0 && !cluster_.get_streams().contains(stream_)) {
       return std::exchange(
@@ -79,6 +89,8 @@ class DiscardOrphanedCommand final : public Command {
   size_t outstanding_count_ = 0;
   uint64_t byte_count_ = 0;
   std::optional<Error> error_;
+  /// Why a host may keep orphaned log that it has not reported or cannot delete.
+  std::vector<std::string> problems_;
 };
 
 }  // namespace

@@ -106,7 +106,8 @@ class Operator {
   virtual void create_stream(CreateStreamRequest request, Callback<Configuration> on_done) = 0;
   virtual void set_stream(SetStreamRequest request, Callback<Configuration> on_done) = 0;
   virtual void delete_stream(std::string stream, Callback<void> on_done) = 0;
-  /// Passes on the size of the deleted log. A log host that does not answer is only reported.
+  /// Passes on the size of the deleted log. Fails after the other hosts' deletions if a log host
+  /// does not answer.
   virtual void discard_orphaned_log(std::string stream, Callback<uint64_t> on_done) = 0;
 
   virtual void add_replica(ReplicaRequest request, Callback<Configuration> on_done) = 0;

@@ -32,10 +32,21 @@ TEST_F(OperationsTest, ConcurrentCreationsSpreadOverTheZone) {
   EXPECT_EQ(get_active().term, Term{1});
 }
 
+TEST_F(OperationsTest, DiscardOfOrphanedLogFailsWhileALogHostIsSilent) {
+  create_streams();
+  const std::string stream = "s0";
+  processes_.at("host-west-0")->pause();
+  const Result<uint64_t> result = run_command<uint64_t>(&Operator::discard_orphaned_log, stream);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("log host host-west-0 does not answer"));
+  processes_.at("host-west-0")->resume();
+  EXPECT_EQ(run_command<uint64_t>(&Operator::discard_orphaned_log, stream).value(), 0);
+}
+
 TEST_F(OperationsTest, RefusedCreationWritesNothing) {
   const CreateStreamRequest valid = start_databases("s0");
   start_database("other", "home");
-  const auto create_with = [&](auto CreateStreamRequest::* field, const auto& value) {
+  const auto create_with = [&](auto CreateStreamRequest::*field, const auto& value) {
     CreateStreamRequest request = valid;
     request.*field = value;
     return create_stream(request);

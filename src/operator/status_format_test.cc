@@ -42,6 +42,18 @@ TEST(StatusFormatTest, JsonHasTheDocumentedFields) {
   EXPECT_EQ(stream["replicas"][1]["state"], "broken");
 }
 
+TEST(StatusFormatTest, PendingRestartAndOrphanedLogAreProblems) {
+  HostStatus host{.streams = {make_stream_status(500)}};
+  host.streams[0].slots = {{{"east", SlotState::kActive, Lsn{480}}, true},
+                           {{"west", SlotState::kActive, Lsn{480}}, true}};
+  ASSERT_FALSE(has_problem(summarize(host).streams.at(0)));
+  host.streams[0].primary_restart.reason = "only its sessions load the module";
+  EXPECT_TRUE(has_problem(summarize(host).streams.at(0)));
+  host.streams[0].primary_restart = {};
+  host.orphans = {{"ledger", "host-home-0", Term{1}, Lsn{100}, Lsn{200}}};
+  EXPECT_TRUE(has_problem(summarize(host).streams.at(0)));
+}
+
 TEST(StatusFormatTest, UnreachableHostKeepsTheFieldsAndTheirTypes) {
   StatusSnapshot snapshot;
   snapshot.databases.emplace("east", make_database_status("east", 450));
