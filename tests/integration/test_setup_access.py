@@ -1,5 +1,6 @@
 """The logins that walwitness-setup allows, and the procedures of docs/security.md."""
 
+import json
 import shutil
 
 import pytest
@@ -103,6 +104,19 @@ def test_standby_is_added_on_a_new_machine_and_verifies_its_peers(attached_site)
         lambda: [entry["is_promotable"] for entry in site.get_stream()["replicas"]] == [True] * 2,
         "both standbys are promotable",
     )
+
+
+def test_host_command_names_the_failure_domain(site):
+    def get_domains():
+        hosts = json.loads(site.run_admin("walwitness status --json"))["hosts"]
+        return {host["name"]: host["failure_domain"] for host in hosts if host["failure_domain"]}
+
+    site.run_admin("walwitness-setup host machine4@zone-a/rack1 --capacity 256MiB")
+    wait_until(lambda: get_domains() == {"host-machine4": "rack1"}, "the new host has its domain")
+    site.run_admin("walwitness-setup host machine4@zone-a/rack2")
+    wait_until(lambda: get_domains() == {"host-machine4": "rack2"}, "the domain has changed")
+    with pytest.raises(CommandError, match=r"is not HOST@ZONE\[/DOMAIN\]"):
+        site.run_admin("walwitness-setup host machine4@zone-a/rack1/a")
 
 
 def test_repeated_attach_makes_an_existing_stream_verify_its_servers(primary_site):
