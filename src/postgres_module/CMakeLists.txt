@@ -11,7 +11,7 @@ list(APPEND include_directories ${CMAKE_CURRENT_BINARY_DIR}/include)
 
 add_library(postgres_module MODULE assigned_ids.cc barrier_expiry.cc base_backup.cc commit_wait.cc confirmation.cc
             coverage.cc decoding.cc deferral.cc early_sender.cc identity_columns.cc module.cc output.cc
-            override_record.cc own_logins.cc postmaster_activity.cc
+            override_record.cc own_logins.cc postmaster_activity.cc preload_check.cc
             replay.cc reply_log.cc rewind_filter.cc roles.cc
             routing.cc sender.cc settings.cc shared_memory.cc silent_write.cc
             status_query.cc subscription.cc

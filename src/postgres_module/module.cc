@@ -15,6 +15,7 @@
 #include "postgres_module/output.h"
 #include "postgres_module/override_record.h"
 #include "postgres_module/own_logins.h"
+#include "postgres_module/preload_check.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/reply_log.h"
 #include "postgres_module/rewind_filter.h"
@@ -480,6 +481,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier, readability-identifie
   walwitness::postgres_module::install_hooks();
   walwitness::postgres_module::install_override_record();
   walwitness::postgres_module::install_wal_decompression();
+  walwitness::postgres_module::report_ignored_libraries();
 }
 }
 #pragma GCC visibility pop

@@ -1,12 +1,13 @@
 """`attach` adds the module to shared_preload_libraries, and agents restart the standbys."""
 
+import re
 import shutil
 import signal
 import subprocess
 
 import pytest
 
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from standalone_postgres import POSTGRES_DIRECTORY
 from test_postgres_attach import STREAM as ATTACHED_STREAM
@@ -49,6 +50,8 @@ def test_attach_and_detach_keep_the_other_libraries(cluster):  # noqa: F811
     assert "is protected" in cluster.attach()
     wait_for_pending_restarts(lab, {primary.name, standby.name}, ATTACHED_STREAM)
     assert f"needs a restart of {primary.name}" in lab.run_walwitness("status")
+    with pytest.raises(CommandError, match="streams with a problem: 1"):
+        lab.run_walwitness("status", "--check")
     restart_server(standby)
     wait_for_pending_restarts(lab, {primary.name}, ATTACHED_STREAM)
     with lab.pause_nodes(*CONTROLLERS):
@@ -59,6 +62,13 @@ def test_attach_and_detach_keep_the_other_libraries(cluster):  # noqa: F811
     for server, others in ((primary, "auto_explain"), (standby, quoted_library)):
         expected_list = f'{others}, plpgsql, "{primary.module_path}"'
         assert server.get_setting("shared_preload_libraries") == expected_list
+
+    assert "is not preloaded" not in primary.log_path.read_text()
+    with (standby.data_directory / "postgresql.conf").open("a") as file:
+        file.write("shared_preload_libraries = '$libdir/plpgsql.so, passwordcheck'\n")
+    restart_server(standby)
+    ignored_libraries = re.findall(r'"(.*)" is not preloaded', standby.log_path.read_text())
+    assert ignored_libraries == ["passwordcheck"]
 
     lab.run_walwitness("stream", "delete", ATTACHED_STREAM)
     assert "shared_preload" not in (primary.data_directory / "postgresql.auto.conf").read_text()
