@@ -58,6 +58,9 @@ std::string answer_patroni_request(std::string_view request) {
                      is_accepted ? "200 OK" : "501 Not Implemented", body.size(), body);
 }
 
+/// A standby's readiness check connects with this name and without TLS, and expects the refusal.
+constexpr std::string_view kReachabilityProbeUser = "walwitness_check";
+
 }  // namespace
 
 ClientHandshake::ClientHandshake(EventLoop& loop, std::unique_ptr<Connection> connection,
@@ -212,7 +215,8 @@ void ClientHandshake::send_authentication(uint32_t code, std::string_view data) 
 
 void ClientHandshake::refuse_client(const Error& error) {
   const std::string peer = client_->connection->get_peer_address();
-  if (error.code == ErrorCode::kPermissionDenied) {
+  const bool is_probe = user_ == kReachabilityProbeUser && !is_encrypted_ && policy_.require_tls;
+  if (error.code == ErrorCode::kPermissionDenied && !is_probe) {
     log_warning("refused PostgreSQL user '{}' from {}: {}", user_, peer, error.message);
   } else {
     log_debug("refused the PostgreSQL client at {}: {}", peer, error);

@@ -1,8 +1,9 @@
 """With --tls, every link of a PostgreSQL lab is encrypted and authenticated."""
 
 import psycopg
+import pytest
 
-from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE
+from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, wait_until
 from postgres_lab import retry_sql
 
 # The tests' own sessions and the lab's psql are no link of the product.
@@ -36,3 +37,12 @@ def test_every_link_of_a_postgres_lab_uses_tls(start_postgres):
     with psycopg.connect(lab.get_conninfo(HOME_NODE), sslmode="disable") as connection:
         assert connection.execute("SELECT 1").fetchone() == (1,)
     workload.verify_nodes()
+
+    # The readiness check's probe is refused without a warning, unlike any other client.
+    (port,) = lab.query(EAST_NODE, "SELECT sender_port FROM pg_stat_wal_receiver")
+    address = f"host=127.0.0.1 port={port} sslmode=disable"
+    for user in ("walwitness_check", "other"):
+        with pytest.raises(psycopg.OperationalError, match="accepts only TLS"):
+            psycopg.connect(address, user=user, gssencmode="disable")
+    wait_until(lambda: "user 'other'" in lab.read_log(LOG_HOST), "the refusal is logged")
+    assert "walwitness_check" not in lab.read_log(LOG_HOST)
