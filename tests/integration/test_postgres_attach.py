@@ -385,7 +385,7 @@ def test_failed_attach_is_undone_and_blocks_no_commit(cluster, refused_party):
         path = primary.data_directory / "pg_hba.conf"
         path.write_text("host replication walwitness all reject\n" + path.read_text())
         primary.admin.execute("SELECT pg_reload_conf()")
-        flags, message = ("--timeout=5s",), "pg_hba.conf"
+        flags, message = ("--timeout=5s",), "has not caught up.*pg_hba.conf rejects replication"
     else:
         flags, message = ("--timeout=5s", "--standby-user=unknown"), "does not stream"
     settings = cluster.read_settings()

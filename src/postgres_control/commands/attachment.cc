@@ -146,10 +146,12 @@ Status Attachment::check_witness_streaming() {
                                      "AND application_name = " +
                                          quote_literal(name)));
   if (!result.rows.empty()) return {};
+  const Result<StreamStatus> status = client_.get_stream_status(active_);
   return make_error(ErrorCode::kTimeout,
-                    "log host {} has not caught up with {}; its log has the cause. pg_hba.conf "
-                    "must admit role {} from it, for replication and for database {}",
+                    "log host {} has not caught up with {}: {}. It logs in as role {}, for "
+                    "replication and for database {}",
                     active_.witness.name, active_.primary.name,
+                    status ? status->unprotected_reason : status.error().message,
                     get_setting(active_, kReplicationUserSetting),
                     get_setting(active_, kDatabaseSetting));
 }
