@@ -158,8 +158,20 @@ bool ClusterState::are_failure_domains_enabled() const {
 }
 
 std::string ClusterState::get_failure_domain(const NodeRecord& node) const {
-  if (node.failure_domain.empty() || !are_failure_domains_enabled()) return "";
-  return qualify_failure_domain(node.zone, node.failure_domain);
+  std::string domain = qualify_failure_domain(node.zone, node.failure_domain);
+  // An agent of release 0.3.0 erases the domain when it rewrites its node's record. No command
+  // removes that of such a node, so the copy in the stream's record then counts.
+  const StoredStream* stream =
+      domain.empty() && node.kind == NodeKind::kDatabase ? find_stream(node.stream) : nullptr;
+  if (stream && !get_database_traits(stream->record.active).embeds_client_library) {
+    const Configuration& active = stream->record.active;
+    const Member* member = node.name == active.primary.name
+                               ? &active.primary
+                               : find_member(active.replicas, node.name);
+    if (member && member->failure_domain.starts_with(node.zone + "/"))
+      domain = member->failure_domain;
+  }
+  return domain.empty() || !are_failure_domains_enabled() ? "" : domain;
 }
 
 std::string ClusterState::find_machine_domain(std::string_view address) const {
@@ -324,7 +336,7 @@ bool ClusterState::refresh_addresses(Configuration& configuration) const {
     if (kind == NodeKind::kDatabase && node->stream != configuration.stream) return;
     is_changed |= std::exchange(member.address, node->address) != node->address;
     // Witnesses and agents compare only database nodes, and controllers have the node records.
-    const std::string domain = qualify_failure_domain(node->zone, node->failure_domain);
+    const std::string domain = kind == NodeKind::kDatabase ? get_failure_domain(*node) : "";
     if (kind == NodeKind::kDatabase && member.failure_domain != domain &&
         are_failure_domains_enabled()) {
       member.failure_domain = domain;

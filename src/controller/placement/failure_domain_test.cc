@@ -44,6 +44,24 @@ class FailureDomainTest : public ClusterTest {
   }
 };
 
+TEST(NodeDomainTest, OutlastsTheRewriteOfItsRecordByAnAgentOfRelease030) {
+  for (const DatabaseKind kind : {DatabaseKind::kPostgres, DatabaseKind::kNative}) {
+    Configuration active{.stream = "s0",
+                         .database = kind,
+                         .primary = {.name = "db", .failure_domain = "home/rack-0"}};
+    const NodeRecord node{
+        .name = "db", .kind = NodeKind::kDatabase, .zone = "home", .stream = "s0"};
+    ClusterState cluster;
+    cluster.store_stream({{active}, 1});
+    cluster.store_node(node);
+    cluster.refresh_addresses(active);
+    // A native node that restarts without its flag has left its domain.
+    const std::string expected = kind == DatabaseKind::kPostgres ? "home/rack-0" : "";
+    EXPECT_EQ(cluster.get_failure_domain(node), expected);
+    EXPECT_EQ(active.primary.failure_domain, expected);
+  }
+}
+
 TEST_F(FailureDomainTest, SurvivesTheDestructionOfThePrimarysDomain) {
   start_leader();
   create_stream();
