@@ -28,14 +28,24 @@ std::string draw_survivable_domain(Cluster& cluster) {
   for (const Stream* stream : streams) {
     const std::vector<Node*> members = cluster.list_members(*stream);
     std::erase_if(domains, [&](const std::string& domain) {
-      std::set<std::string> member_domains;
-      for (const Node* member : members) member_domains.insert(member->failure_domain);
-      // A replica in its primary's domain is not usable, and without require_replica none is kept.
-      return member_domains.contains(domain) &&
-             (!stream->require_replica || member_domains.size() < 3);
+      const size_t lost_count = std::ranges::count(members, domain, &Node::failure_domain);
+      // The opt-out of require_replica waives the second copy.
+      return lost_count > 0 && (!stream->require_replica || members.size() - lost_count < 2);
     });
   }
   return domains.empty() ? "" : cluster.get_world().get_random().draw_element(domains);
+}
+
+bool may_wait_for_lost_replica(Cluster& cluster, const Stream& stream,
+                               const std::string& lost_domain) {
+  const std::vector<Node*> members = cluster.list_members(stream);
+  const std::string& primary_domain = members.front()->failure_domain;
+  std::set<std::string> domains;
+  for (const Node* member : members) domains.insert(member->failure_domain);
+  const bool has_lost_witness = std::ranges::count(cluster.list_witness_hosts(stream), lost_domain,
+                                                   &Node::failure_domain) > 0;
+  return !stream.record.pending && !has_lost_witness && primary_domain != lost_domain &&
+         domains == std::set{primary_domain, lost_domain};
 }
 
 DomainLoss::DomainLoss(Cluster& cluster, const std::string& failure_domain)

@@ -6,9 +6,14 @@ namespace walwitness::simulation {
 
 bool has_witness_in_primary_domain(Cluster& cluster);
 
-/// Returns a failure domain outside of which each of its streams has database nodes in two more,
-///  or an empty string. Prefers the domains of primaries, and ignores where the witnesses are.
+/// Returns a failure domain outside of which each of its streams has a successor and a replica for
+/// that, or an empty string. Prefers the domains of primaries, and ignores where the witnesses are.
 std::string draw_survivable_domain(Cluster& cluster);
+
+/// Returns true if the stream has left `lost_domain`, and its other replicas share the primary's
+/// domain. They do not count as the required replica, so commits wait at the cap.
+bool may_wait_for_lost_replica(Cluster& cluster, const Stream& stream,
+                               const std::string& lost_domain);
 
 /// Destroys every machine of a failure domain at once, with its disk.
 class DomainLoss {
