@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "io/local_files.h"
+#include "object_store/directory_store.h"
 #include "object_store/store_marker.h"
 #include "object_store/store_testing.h"
 
@@ -16,6 +19,31 @@ class DirectoryStoreTest : public testing::Test, protected SynchronousClient {
     filesystem::create_directory(root_);
     open_store({.url = "file://" + escape_url_path(root_)});
     get_value(put_object(kStoreMarkerKey, "marker"));
+  }
+
+  /// Runs `unmount` while a put writes its temporary file, which is in `moved_root` afterwards.
+  Status put_during_unmount(const Task& unmount, const std::string& moved_root,
+                            const Task& remount) {
+    const auto has_temporary_file = [](const std::string& root) {
+      std::error_code error;
+      const filesystem::directory_iterator entry(root + "/v1", error);
+      return !error && entry != filesystem::directory_iterator() && entry->path().filename() != "a";
+    };
+    const auto store = create_directory_store(root_, 1);
+    const std::vector parts(16 * kKiB, Bytes(std::string(kKiB, 'x')));
+    while (true) {
+      RequestMonitor monitor;
+      auto put = std::async(std::launch::async, [&] {
+        return store->put_object(monitor, "v1/a", parts, PutMode::kReplace);
+      });
+      while (!has_temporary_file(root_) && put.wait_for(Duration{}) != std::future_status::ready) {
+      }
+      unmount();
+      if (has_temporary_file(moved_root)) return put.get();
+      put.wait();
+      remount();
+      filesystem::remove_all(root_ + "/v1");
+    }
   }
 
   TemporaryDirectory directory_;
@@ -38,6 +66,29 @@ TEST_F(DirectoryStoreTest, ReportsNoMissingObjectWhileTheFileSystemIsUnmounted) 
 
   filesystem::rename(directory_.get_path("unmounted"), root_);
   EXPECT_EQ(get_value(get_object("v1/a")), "log");
+}
+
+TEST_F(DirectoryStoreTest, DoesNotRepeatAPutBelowTheMountPoint) {
+  const std::string moved_root = directory_.get_path("unmounted");
+  const Status status = put_during_unmount(
+      [&] {
+        filesystem::rename(root_, moved_root);
+        filesystem::create_directory(root_);
+      },
+      moved_root,
+      [&] {
+        filesystem::remove_all(root_);
+        filesystem::rename(moved_root, root_);
+      });
+  EXPECT_FALSE(status);
+  EXPECT_TRUE(filesystem::is_empty(root_));
+}
+
+TEST_F(DirectoryStoreTest, FailsAPutThatEndsInADirectoryWithoutTheMarker) {
+  const std::string marker_path = fmt::format("{}/{}", root_, kStoreMarkerKey);
+  const Status status = put_during_unmount([&] { filesystem::remove(marker_path); }, root_,
+                                           [&] { get_value(write_file(marker_path, "marker")); });
+  EXPECT_THAT(get_error_message(status), HasSubstr("is mounted"));
 }
 
 TEST_F(DirectoryStoreTest, LeavesNoEmptyDirectoryOrAbandonedFile) {
