@@ -19,6 +19,8 @@
 #define UPLOAD_ABOVE_FLOOR 8
 #define OWNER_VIEW 9
 #define TERM_BOUND 10
+#define CUT_BEFORE_DELETION 11
+#define CUT_BEFORE_WRITE 12
 
 /* The revisions of the stream record. */
 #define FIRST_TERM 0
@@ -33,6 +35,7 @@ typedef Host {
   /* From its watch, which delivers both keys in order. */
   byte seen_revision;
   byte seen_floor_lsn;
+  bool is_seen_floor_of_first_term;
   /* The objects of its term that are in the store. */
   bool is_stored[MAX_LSN]
 }
@@ -51,10 +54,13 @@ Write writes[2];
 
 /* The registry. The history has term 0 below fork_lsn. */
 byte revision, fork_lsn = MAX_LSN, recorded_floor_lsn, recorded_slot_lsn;
+bool is_record_of_first_term = true;
 
 byte replica_lsn;
 /* The owner has broken the slot before any claim, so the replica needs no log. */
 bool is_replica_dropped;
+/* The successor has fetched the log of such a replica from the primary. */
+bool is_refetched;
 /* The log that no listed witness has on its device. */
 bool is_released[MAX_LSN];
 
@@ -67,7 +73,12 @@ hidden byte cursor, needed_log_is_stored, scenario_is_unreachable;
 #define TERM_OF(lsn) (lsn < fork_lsn -> 0 : 1)
 #define NEEDED_LSN(host) \
   (hosts[host].is_broken || !HAS(SLOT_BOUND) -> hosts[host].commit_lsn : hosts[host].slot_lsn)
-#define DELETION_LSN (HAS(RECORDED_FLOOR) -> HOST.seen_floor_lsn : NEEDED_LSN(host))
+/* A floor of term 0 says nothing about the log of term 1, which an override can start below it. */
+#define CUT_FLOOR(floor_lsn, is_cut) ((is_cut) -> MIN(floor_lsn, fork_lsn) : floor_lsn)
+#define SEEN_FLOOR_LSN(is_cut) \
+  CUT_FLOOR(HOST.seen_floor_lsn, (is_cut) && host == 1 && HOST.is_seen_floor_of_first_term)
+#define DELETION_LSN \
+  (HAS(RECORDED_FLOOR) -> SEEN_FLOOR_LSN(HAS(CUT_BEFORE_DELETION)) : NEEDED_LSN(host))
 #define HAS_SEEN_OWN_TERM (HOST.seen_revision == SECOND_TERM -> host == 1 : host == 0)
 
 proctype run_host(byte host) {
@@ -86,7 +97,8 @@ end:
      }
   :: d_step {
        HOST.seen_revision = (revision == SECOND_TERM -> SECOND_TERM : FIRST_TERM);
-       HOST.seen_floor_lsn = (HAS_SEEN_OWN_TERM -> recorded_floor_lsn : 0)
+       HOST.seen_floor_lsn = (HAS_SEEN_OWN_TERM -> recorded_floor_lsn : 0);
+       HOST.is_seen_floor_of_first_term = host == 1 && HAS_SEEN_OWN_TERM && is_record_of_first_term
      }
   od
 }
@@ -97,10 +109,10 @@ end:
   do
   /* An upload, after which the host releases its copy. A late one can only add an object. */
   :: d_step {
-       IS_RUNNING && lsn < HOST.commit_lsn && (host == 0 || lsn >= fork_lsn) &&
+       IS_RUNNING && lsn < HOST.commit_lsn && (host == 0 || lsn >= fork_lsn || is_refetched) &&
        (HAS_SEEN_OWN_TERM || !HAS(OWNER_VIEW)) &&
-       (lsn >= HOST.seen_floor_lsn || !HAS(UPLOAD_ABOVE_FLOOR)) ->
-       HOST.is_stored[lsn] = HAS(STORED_BEFORE_RELEASE);
+       (lsn >= SEEN_FLOOR_LSN(true) || !HAS(UPLOAD_ABOVE_FLOOR)) ->
+       hosts[(host == 0 -> 0 : TERM_OF(lsn))].is_stored[lsn] = HAS(STORED_BEFORE_RELEASE);
        is_released[lsn] = is_released[lsn] || host == OWNER
      }
   :: d_step { IS_RUNNING && HAS_SEEN_OWN_TERM && lsn < DELETION_LSN -> hosts[0].is_stored[lsn] = false }
@@ -114,7 +126,9 @@ end:
 inline send_write(host, seen_revision) {
   WRITE.is_sent = true;
   WRITE.revision = seen_revision;
-  WRITE.floor_lsn = MAX(recorded_floor_lsn, NEEDED_LSN(host));
+  WRITE.floor_lsn = CUT_FLOOR(recorded_floor_lsn, HAS(CUT_BEFORE_WRITE) &&
+                              seen_revision == SECOND_TERM && is_record_of_first_term);
+  WRITE.floor_lsn = MAX(WRITE.floor_lsn, NEEDED_LSN(host));
   WRITE.slot_lsn = hosts[host].slot_lsn
 }
 
@@ -131,7 +145,8 @@ end:
        if
        :: WRITE.revision == revision || !HAS(WRITE_COMPARE) ->
           recorded_floor_lsn = WRITE.floor_lsn;
-          recorded_slot_lsn = WRITE.slot_lsn
+          recorded_slot_lsn = WRITE.slot_lsn;
+          is_record_of_first_term = WRITE.revision != SECOND_TERM
        :: else
        fi;
        WRITE.is_sent = false; WRITE.revision = 0; WRITE.floor_lsn = 0; WRITE.slot_lsn = 0
@@ -140,18 +155,29 @@ end:
 }
 
 proctype run_attempt() {
-  byte end_lsn;
+  byte end_lsn, may_refetch;
   revision = CLAIMED;
   atomic {
     /* An override ends the log below a commit, and then also below the floor. */
     select(end_lsn : 0 .. hosts[0].commit_lsn);
+    select(may_refetch : 0 .. 1);
     d_step {
       revision = SECOND_TERM;
       fork_lsn = end_lsn;
       for (cursor : 0 .. MAX_LSN - 1) { is_released[cursor] = is_released[cursor] && cursor < fork_lsn }
       hosts[1].commit_lsn = fork_lsn;
       hosts[1].slot_lsn = (HAS(RECORDED_SLOT) -> MIN(recorded_slot_lsn, fork_lsn) : fork_lsn);
-      /* The replica resyncs from the new primary. */
+      /* The replica continues from the primary's log, or resyncs. */
+      if
+      :: may_refetch && is_replica_dropped && replica_lsn < fork_lsn &&
+         hosts[0].seen_floor_lsn <= recorded_floor_lsn ->
+         for (cursor : 0 .. MAX_LSN - 1) { is_released[cursor] = false }
+         hosts[1].slot_lsn = replica_lsn;
+         is_replica_dropped = false;
+         is_refetched = true
+      :: else
+      fi;
+      may_refetch = 0;
       if
       :: is_replica_dropped || replica_lsn > fork_lsn -> replica_lsn = fork_lsn; is_replica_dropped = false
       :: else
@@ -174,6 +200,11 @@ end:
        REQUIRE(scenario_is_unreachable,
                fork_lsn != 1 || !is_released[0] || hosts[0].is_stored[0] || !is_released[1] ||
                hosts[0].seen_floor_lsn > 0)
+#endif
+#ifdef CHECK_UPLOAD_BELOW_FLOOR
+       /* The successor has released log below the floor of term 0. */
+       REQUIRE(scenario_is_unreachable, fork_lsn > 0 || !is_released[0] || recorded_floor_lsn == 0 ||
+               !is_record_of_first_term || hosts[1].seen_floor_lsn == 0)
 #endif
        skip
      }
