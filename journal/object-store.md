@@ -19,10 +19,10 @@ This entry covers the witness. [The client](object-store-client.md) and [the con
 | 4 | A commit never waits for the store | `commit_waits_for_store` | `offload_independent_commits` |
 | 5 | The stream cap counts both tiers, and the host cap only the device | Unit tests | |
 | 6 | Objects are deleted only below a floor that etcd holds, never if orphaned, and none leaks | `floor_above_replica`, `deleted_above_floor`, `deleted_orphan`, `leaked_object` | `offload_floor_below_slots`, `offload_deletion_below_floor`, `postgres_offload_overridden_objects`, `offload_deleted_stream` |
-| 7 | Every block is verified. A lost one is repaired or breaks the slot | `diverged_log` | `offload_block_checksum` |
+| 7 | Every block is verified. A lost one is repaired or breaks the slot | `diverged_log`, `intact_object_lost` | `offload_block_checksum`, `offload_marker_before_loss`, `offload_same_damage_twice` |
 
 The checks are those of `walwitness-simulator --object-store`. Rules 2 and 5 have none there, because the simulator sees a slot only as it was last reported, and
-a lag or a cap that was true a moment earlier is no violation. A mutant that takes a wrong bucket for lost objects survived 1,000 seeds; a unit test covers that.
+a lag or a cap that was true a moment earlier is no violation.
 
 ## Runs
 
@@ -67,11 +67,11 @@ An independent model-run campaign with real PostgreSQL found six faults that the
 | **"One term has one content" is false for PostgreSQL.** A primary on an old disk writes other WAL below the start of its next term, and standbys got the abandoned branch from an object | `get_object_history` gives the replaced range to the new term. Without an override nothing records that range, so no object is adopted that continues beyond its term. The recorded runs also count as evidence of commits, so that such a start needs an override |
 | No command could read the orphaned objects of a destroyed host, although `status` advised an export and a discard | `object-store export` |
 | A put succeeded below the mount point of a directory that was unmounted meanwhile | The marker is checked after the write too |
-| After an override below the floor, the new term offloaded nothing | Every reader cuts the floor at the next term's start. `spec/offload.pml` does not model that |
+| After an override below the floor, the new term offloaded nothing | Every reader cuts the floor at the next term's start. |
 | After `registry recover --ignore`, a successor ignored the recorded slots, because the override term was above the active one | The comparison uses the lower of the two |
 | A hung store showed only after its own timeout | The probe has one of 5 s |
 
-One case remains: both members return on old disks, no replica and no recorded run is ahead of them, and the primary has written past the end of an object of the lost branch. That object is then taken as valid.
+One case remained, in which both members return on old disks; [a later entry](offload-safety.md) has its fix.
 
 ## Measurements
 

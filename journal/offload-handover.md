@@ -29,7 +29,9 @@ far above its backlog. The successor now takes the slot from the offload record,
 
 A record from before the last override is not used, because its positions can lie in dropped log. `BacklogSurvivesWhenOnlyTheRegistryHasItsSlot` ends with a resync if the record is ignored.
 
-## Not built
+## Not built at first
+
+[A later entry](offload-safety.md) has this, and the use of a record from before an override.
 
 If the primary and the witness are both lost while every replica lags, `promote --allow-data-loss` ends the log at the best replica, although the store has more. That log is kept as orphaned objects.
 To promote with it, a host would have to scan the last object for a record boundary before the controller chooses the end of the log, and the candidate would have to copy from that host within the attempt.

@@ -316,9 +316,42 @@ void RecordRecovery::write_record(const StreamRecord& record) {
   update_ = std::make_unique<StreamUpdate>(
       context_, name_, stored_, replace_record,
       [this](const Result<StoredStream>& stream) {
-        stream ? finish(describe_record(stream->record)) : finish(make_error(stream.error()));
+        stream ? write_offload_record(*stream) : finish(make_error(stream.error()));
       },
       ChangeOrigin{"recover", ignored_nodes_.empty() ? "" : "ignore"});
+}
+
+/// The restored record lacks the backlog's slots, which nothing else would know if the witness were
+/// destroyed before a controller's next write.
+void RecordRecovery::write_offload_record(const StoredStream& stream) {
+  const Configuration& active = stream.record.active;
+  const std::string description = describe_record(stream.record);
+  const OffloadRecord* stored = cluster_.find_offload_record(name_);
+  if (stored && !is_record_of_stream(*stored, active)) stored = nullptr;
+  for (const Member& witness : list_witnesses(active)) {
+    const auto entry = host_statuses_.find(witness.name);
+    if (stream.record.is_deleted || entry == host_statuses_.end() ||
+        ignored_nodes_.contains(witness.name)) {
+      continue;
+    }
+    const StreamStatus& status = entry->second;
+    if (status.term != active.term || status.role == WitnessRole::kStale ||
+        status.offload.runs.empty() || !validate_offload_state(status.offload)) {
+      continue;
+    }
+    OffloadRecord record{active.system_id, active.term,
+                         stored ? get_recorded_floor(*stored, active) : Lsn{}, status.offload};
+    for (const SlotStatus& slot : status.slots) record.slots.push_back(slot.slot);
+    return context_.registry.write(
+        {.key = kOffloadKeyPrefix + name_,
+         .value = encode_record(record),
+         .expected_revision = stream.revision,
+         .compared_key = kStreamKeyPrefix + name_},
+        lifetime_.guard([this, description](const Result<int64_t>& revision) {
+          revision ? finish(description) : finish(make_error(revision.error()));
+        }));
+  }
+  finish(description);
 }
 
 std::string RecordRecovery::describe_record(const StreamRecord& record) const {

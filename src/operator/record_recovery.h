@@ -46,6 +46,7 @@ class RecordRecovery {
   Status check_newest_term() const;
   void write_node_records();
   void write_record(const StreamRecord& record);
+  void write_offload_record(const StoredStream& stream);
   std::string describe_record(const StreamRecord& record) const;
   void finish(Result<std::string> result);
 

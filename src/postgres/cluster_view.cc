@@ -34,6 +34,7 @@ std::string ClusterView::get_own_name() const {
 }
 
 bool ClusterView::is_stale_and_sealed() const {
+  if (stream_.has_loaded_offloaded_log()) return true;
   const auto fails_with = [this](SessionKind kind, ErrorCode code) {
     const Status status = check_session(kind);
     return !status && status.error().code == code;

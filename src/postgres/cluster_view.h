@@ -40,8 +40,9 @@ class ClusterView {
   /// Rises with each change of get_metadata.
   uint64_t get_metadata_version() const { return metadata_version_; }
 
-  /// Returns true for a witness with a new incarnation that a controller has sealed. It has no
-  /// slots, but can hold the only copy of log that the next primary must stream.
+  /// Returns true for a witness with a new incarnation that a controller has sealed, or that has
+  /// loaded offloaded log. It has no slots, but can hold the only copy of log that the next primary
+  /// must stream.
   bool is_stale_and_sealed() const;
   /// Returns the end of the log that standbys may get, a record boundary.
   Lsn get_end_lsn() const {

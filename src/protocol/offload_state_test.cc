@@ -54,5 +54,21 @@ TEST(OffloadStateTest, SurvivesARoundTripInEachMessage) {
   expect_round_trip<StreamStatus>();
 }
 
+TEST(OffloadStateTest, OrphanStatusKeepsItsTierInARoundTrip) {
+  for (const bool is_offloaded : {false, true}) {
+    const HostStatus sent{.orphans = {{"ledger", "host", Term{1}, Lsn{2}, Lsn{3}, is_offloaded}}};
+    const HostStatus received = get_value(decode_struct<HostStatus>(encode_struct(sent)));
+    EXPECT_EQ(received.orphans.at(0).is_offloaded, is_offloaded);
+    EXPECT_EQ(received.orphans.at(0).end_lsn, Lsn{3});
+  }
+}
+
+TEST(OffloadStateTest, SynchronizeKeepsItsOffloadOptionsInARoundTrip) {
+  const Synchronize sent{.verified_lsn = Lsn{}, .should_load_offloaded_log = true};
+  const Synchronize received = get_value(decode_struct<Synchronize>(encode_struct(sent)));
+  EXPECT_EQ(received.verified_lsn, Lsn{});
+  EXPECT_TRUE(received.should_load_offloaded_log);
+}
+
 }  // namespace
 }  // namespace walwitness

@@ -38,4 +38,8 @@ inline Lsn get_recorded_floor(const OffloadRecord& record, const Configuration& 
   return next == history.end() ? record.floor_lsn : std::min(record.floor_lsn, next->start_lsn);
 }
 
+/// Returns the part of `record`, which must be of the stream of `configuration`, that no later term
+/// has dropped from the history.
+OffloadRecord clip_record(OffloadRecord record, const Configuration& configuration);
+
 }  // namespace walwitness

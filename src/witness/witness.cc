@@ -59,8 +59,14 @@ class LogHost final : public Witness, private AdapterHost {
         mark_service_(loop_, registry, mark_store_, options_.name),
         watermark_keeper_(loop_, registry, mark_service_, options_),
         store_monitor_(loop_, offload_host_, options_.stream.store_probe_interval),
-        object_collector_(loop_, offload_host_, options_.name,
-                          options_.stream.object_sweep_interval),
+        object_collector_(
+            loop_, offload_host_, options_.name, options_.stream,
+            [this](const std::vector<ObjectId>& objects) {
+              if (const auto* location = directory_.find_location(objects[0].stream)) {
+                directory_.post_to_stream(
+                    *location, [objects](Stream& stream) { stream.verify_objects(objects); });
+              }
+            }),
         registry_follower_(options_.name, directory_, store_monitor_, object_collector_) {}
 
   ~LogHost() override {

@@ -31,7 +31,7 @@ class ObjectServer::Client final : public ObjectStore {
                           if (entry == server.objects.end() || server.options.appears_empty)
                             return make_error(ErrorCode::kNotFound, "no object has the key {}",
                                               key);
-                          return entry->second;
+                          return server.transfer_object(entry->second);
                         });
   }
 
@@ -107,6 +107,19 @@ class ObjectServer::Client final : public ObjectStore {
   ObjectServer& server_;
   Process& process_;
 };
+
+Bytes ObjectServer::transfer_object(const Bytes& object) {
+  Random& random = world_.get_random();
+  if (options.transfer_error_probability == 0 ||
+      !random.draw_bool(options.transfer_error_probability)) {
+    return object;
+  }
+  // No client can tell the same error in two downloads from a damaged object.
+  std::string content(object.view());
+  char& byte = content[random.draw_below(content.size())];
+  byte = static_cast<char>(byte ^ (1 + transfer_error_count_++ % 255));
+  return Bytes(std::move(content));
+}
 
 ObjectStore& ObjectServer::create_client(Process& process) {
   return process.own(std::make_unique<Client>(*this, process));

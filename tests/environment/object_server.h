@@ -21,6 +21,8 @@ struct ObjectServerOptions {
   double throttle_probability = 0;
   /// The request times out and takes effect, possibly only after that.
   double lost_reply_probability = 0;
+  /// A download has a flipped bit, although the object is intact.
+  double transfer_error_probability = 0;
   size_t max_page_size = 1000;
 };
 
@@ -47,7 +49,10 @@ class ObjectServer {
  private:
   class Client;
 
+  Bytes transfer_object(const Bytes& object);
+
   World& world_;
+  uint64_t transfer_error_count_ = 0;
 };
 
 }  // namespace walwitness::simulation

@@ -103,6 +103,13 @@ def test_export_reads_s3_objects(start_lab, start_s3_server, tmp_path, monkeypat
     assert_exported(tmp_path / "export", values)
 
 
+def promote_without_store(lab, store):
+    """With the store, the override would keep the offloaded log."""
+    unmounted_path = store.rename(store.with_name("unmounted"))
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    unmounted_path.rename(store)
+
+
 def test_export_reads_offloaded_log_that_an_override_has_dropped(start_lab, tmp_path):
     (tmp_path / "store").mkdir()
     flag = f"--object-store={tmp_path.as_uri()}/store"
@@ -117,7 +124,7 @@ def test_export_reads_offloaded_log_that_an_override_has_dropped(start_lab, tmp_
         values = commit_backlog(lab)
         lab.kill_nodes(LOG_HOST)
         lab.kill_nodes(HOME_NODE, wipe=True)
-    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    promote_without_store(lab, tmp_path / "store")
     lab.run_lab("heal")
     lab.start_nodes(LOG_HOST)
     lab.wait_for_stream("log is orphaned", lambda entry: entry["orphaned_bytes"])
@@ -147,7 +154,7 @@ def test_status_names_the_export_of_orphaned_objects_whose_host_is_destroyed(sta
             lab.run_lab("partition", LOG_HOST, name)
         values = commit_backlog(lab)
         lab.kill_nodes(LOG_HOST, HOME_NODE, wipe=True)
-    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    promote_without_store(lab, tmp_path / "store")
     (orphan,) = lab.wait_for_stream("log is orphaned", lambda entry: entry["orphans"])["orphans"]
     term, start_lsn = orphan["term"], orphan["start_lsn"]
     command = f"object-store export --stream {STREAM} --term {term} --start-lsn {start_lsn}"

@@ -3,6 +3,7 @@
 import pytest
 
 from lab import STREAM, get_replica_states, wait_until
+from postgres_lab import retry_sql
 from test_postgres_two_witnesses import attach_stream
 
 MIB = 1 << 20
@@ -123,6 +124,27 @@ def test_mirror_keeps_no_copy_of_the_backlog_and_takes_it_over(start_offloading_
     build_backlog(lab)
     lab.destroy_owning_witness()
     verify_catch_up(lab, workload)
+
+
+def test_override_keeps_the_commits_that_only_the_store_has(start_offloading_lab):
+    lab, workload = start_offloading_lab()
+    workload.stop_threads()
+    standbys = list(get_replica_states(lab.get_stream()))
+    lab.stop_nodes(*standbys)
+    extend_backlog(lab, 24)
+    lab.commit_on_primary("CREATE TABLE offloaded AS SELECT 7")
+    extend_backlog(lab, 48)
+    entry = lab.get_stream()
+    lab.kill_nodes(PRIMARY, entry["log_host"], wipe=True)
+    lab.start_nodes(*standbys)
+    for name in standbys:
+        retry_sql(lambda: lab.query(name, "SELECT 1"), f"{name} answers")
+
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    lab.commit_on_primary("INSERT INTO offloaded VALUES (8)")
+    for name in standbys:
+        retry_sql(lambda: len(lab.query(name, "TABLE offloaded")) == 2, f"{name} has both rows")
+    assert lab.count_base_backups() == 0
 
 
 def test_damaged_object_breaks_the_slot_and_is_never_replayed(start_offloading_lab, tmp_path):

@@ -27,6 +27,7 @@ OffloadOracle::OffloadOracle(World& world, Report& report, ObjectServer& server,
   };
   server.on_put = std::bind_front(&OffloadOracle::observe_put, this);
   server.on_remove = std::bind_front(&OffloadOracle::observe_removal, this);
+  report.on_error = std::bind_front(&OffloadOracle::observe_error, this);
 }
 
 void OffloadOracle::observe_stream_record(const StreamRecord& record) {
@@ -93,6 +94,18 @@ void OffloadOracle::observe_removal(const std::string& key) {
   report_.add_violation(id.end_lsn > term.end_lsn ? "deleted_orphan" : "deleted_above_floor",
                         "{} is deleted, with floor_lsn={} and term_end_lsn={}", key,
                         term.stream->floor_lsn, term.end_lsn);
+}
+
+/// Rule 7: no fault of the connection or the bucket makes an intact object count as lost.
+void OffloadOracle::observe_error(std::string_view message) {
+  if (message.find(" is lost: ") == std::string_view::npos) return;
+  const size_t index = message.find(" object v1/");
+  if (index == std::string_view::npos) return;
+  message.remove_prefix(index + std::string_view(" object ").size());
+  const std::string key(message.substr(0, message.find(' ')));
+  report_.add_count("total: objects found lost");
+  if (!lost_keys_.contains(key) && !removed_keys_.contains(key))
+    report_.add_violation("intact_object_lost", "{} counts as lost, but is intact", key);
 }
 
 /// Rule 6: the floor passes no replica that has a usable slot.

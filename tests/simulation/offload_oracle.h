@@ -53,6 +53,7 @@ class OffloadOracle {
   void observe_offload_record(const std::string& name, const OffloadRecord& record);
   void observe_put(const std::string& key, const Bytes& object);
   void observe_removal(const std::string& key);
+  void observe_error(std::string_view message);
   void check_term_end(const TermKey& key, const TermState& term);
   void check_runs(std::string_view holder, const std::string& name, SystemId system_id,
                   const OffloadState& offload);

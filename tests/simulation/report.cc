@@ -13,6 +13,7 @@ Report::Report(World& world, bool is_tracing)
     const Process* process = world_.get_running_process();
     if (process == nullptr || !process->is_alive()) return;
     add_trace("{}: {}", process->get_machine().get_name(), message);
+    if (level == LogLevel::kError && on_error) on_error(message);
     if (level != LogLevel::kDebug) add_count("log: " + get_message_template(message));
   });
 }

@@ -43,6 +43,9 @@ class Report {
   }
   SeedResult get_result() const;
 
+  /// Optional. Receives each message of a process at LogLevel::kError.
+  std::function<void(std::string_view message)> on_error;
+
  private:
   void print_line(std::string_view line) const;
 

@@ -64,12 +64,16 @@ void SimulatedStore::inject_fault() {
   ObjectServerOptions& options = server_.options;
   const double probability = random_.draw_element({0.2, 0.9});
   const auto [name, inject] = random_.draw_element<std::pair<std::string_view, Task>>(
-      {{"is slow", [&] { options.latency = {20ms, options.request_timeout / 2}; }},
+      {{"is slow",
+        [&] {
+          options.latency = {20ms, options.request_timeout / 2};
+        }},
        {"is down", [&] { options.is_down = true; }},
        {"blocks puts", [&] { options.are_puts_blocked = true; }},
        {"appears empty", [&] { options.appears_empty = true; }},
        {"throttles", [&] { options.throttle_probability = probability; }},
        {"loses replies", [&] { options.lost_reply_probability = probability; }},
+       {"damages downloads", [&] { options.transfer_error_probability = probability; }},
        {"is partitioned",
         [&] { server_.partitioned_machines.insert(random_.draw_element(hosts_)); }},
        {"loses an object", [&] { lose_object(); }}});

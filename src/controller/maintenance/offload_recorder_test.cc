@@ -1,4 +1,5 @@
 #include "controller/offload_testing.h"
+#include "object_store/object_key.h"
 #include "protocol/override_term.h"
 
 namespace walwitness {
@@ -84,6 +85,66 @@ TEST_F(OffloadClusterTest, BacklogSurvivesWhenOnlyTheRegistryHasItsSlot) {
   ASSERT_TRUE(promote({.stream = "s0", .primary = "s0-home", .trust_disk = true}));
   world_.run_for(5s);
   expect_catch_up_without_resync();
+}
+
+TEST_F(OffloadClusterTest, BacklogSurvivesWhenItsRecordIsOlderThanAnOverride) {
+  offload_backlog();
+  const RegistryEntry entry = read_offload_entry();
+  ASSERT_TRUE(promote({.stream = "s0", .primary = "s0-east", .trust_disk = true}));
+  ASSERT_EQ(get_override_term(get_active()), get_active().term);
+  get_node("east").crash();
+  replace_disk(get_active().witness.name);
+  ASSERT_TRUE(world_.get_registry_server().write({entry.key, entry.value}));
+  start_database("s0", "east");
+  world_.run_for(2s);
+  ASSERT_TRUE(promote({.stream = "s0", .primary = "s0-east", .trust_disk = true}));
+  world_.run_for(5s);
+  expect_catch_up_without_resync();
+}
+
+TEST_F(OffloadClusterTest, RegistryRecoveryRestoresTheRunsAndSlots) {
+  simulation::RegistryServer& registry = world_.get_registry_server();
+  const auto image = registry.copy_image();
+  offload_backlog();
+  processes_.at("controller-west")->crash();
+  const OffloadRecord expected = get_offload_record();
+  registry.restore_image(image);
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{"s0-west"}));
+  const OffloadRecord record = get_offload_record();
+  ASSERT_FALSE(record.offload.runs.empty());
+  EXPECT_GE(record.offload.runs.back().end_lsn, expected.offload.runs.back().end_lsn);
+  EXPECT_EQ(record.slots.back(), expected.slots.back());
+
+  get_node("home").crash();
+  replace_disk("host-home-0");
+  start_database("s0", "home");
+  start_leader();
+  ASSERT_TRUE(promote({.stream = "s0", .primary = "s0-home", .trust_disk = true}));
+  world_.run_for(5s);
+  expect_catch_up_without_resync();
+}
+
+TEST_F(OffloadClusterTest, OverrideContinuesAtTheLastRecordInTheStore) {
+  for (const char* zone : {"east", "west"}) get_node(zone).crash();
+  ASSERT_TRUE(wait_until([&] { return server_.objects.size() > 40; }));
+  get_node("home").crash();
+  processes_.at("host-home-0")->crash();
+  world_.run_for(1s);
+  const Lsn stored_lsn = parse_object_key(server_.objects.rbegin()->first).value().end_lsn;
+  const Records committed_records = std::exchange(streams_.at("s0").committed_records, {});
+  append_interval_ = 10s;
+  for (const char* zone : {"east", "west"}) start_database("s0", zone);
+  world_.run_for(2s);
+  ASSERT_TRUE(promote({.stream = "s0", .allow_data_loss = true})) << progress_;
+  const Lsn start_lsn = get_active().history.back().start_lsn;
+  EXPECT_LE(start_lsn, stored_lsn);
+  ASSERT_LT(stored_lsn - start_lsn, 2 * record_bytes_) << progress_;
+  const size_t record_count = start_lsn.value / (record_bytes_ + 100);
+  for (const char* zone : {"east", "west"}) {
+    const Records& records = get_node(zone).records;
+    ASSERT_TRUE(wait_until([&] { return records.size() >= record_count; })) << zone;
+    EXPECT_EQ(records[record_count - 1], committed_records.at(record_count - 1));
+  }
 }
 
 TEST_F(OffloadClusterTest, BacklogMovesToAnotherZoneRatherThanToAHostWithoutTheStore) {

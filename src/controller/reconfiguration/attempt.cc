@@ -8,6 +8,7 @@
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
 #include "protocol/database_traits.h"
+#include "protocol/object_history.h"
 #include "protocol/override_term.h"
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
@@ -129,6 +130,7 @@ void Attempt::apply_event(const event::NodeSealed& event) {
 }
 
 void Attempt::apply_event(const event::LogCopied& event) {
+  if (get_step() == Step::kSeal) return record_offloaded_log_load(event);
   get_step() == Step::kPrecopy ? record_precopy(event) : record_synchronization(event);
 }
 
@@ -420,9 +422,14 @@ void Attempt::start_recheck() {
 void Attempt::start_claim() {
   if (request_.is_dry_run) return succeed(now_);
   enter_step(Step::kClaim);
+  const SealResponses responses = predict_seal_responses(base_, snapshot_);
+  // Current witnesses have every commit, so no object can be of another branch.
+  const std::optional<Lsn> verified_lsn = list_complete_members(base_, responses).empty()
+                                              ? find_verified_lsn(base_, responses, snapshot_)
+                                              : std::nullopt;
   actions_.emplace_back(
       action::ClaimTerm{{choice_.primary.name, choice_.witness.name,
-                         std::string(get_cause_name(request_.cause)), attempt_id_}});
+                         std::string(get_cause_name(request_.cause)), attempt_id_, verified_lsn}});
 }
 
 void Attempt::apply_event(const event::TermClaimed& event) {
@@ -581,6 +588,7 @@ void Attempt::end_seal() {
     if (!status) return fail(status.error(), primary);
   }
   outcome_ = *outcome;
+  if (start_offloaded_log_load()) return;
   const std::string end_position = format_position(base_.database, outcome_.end_lsn);
   report_progress(fmt::format("sealed term {} at lsn={}", base_.term, end_position));
   if (!outcome_.data_loss.empty()) {
@@ -588,6 +596,39 @@ void Attempt::end_seal() {
                                 outcome_.data_loss.substr(0, outcome_.data_loss.rfind(';'))));
   }
   start_synchronization();
+}
+
+/// After the loss of every member's log, the object store can have more than any replica. The next
+/// witness finds that log, and then takes part in the seal. Returns false if it cannot help.
+bool Attempt::start_offloaded_log_load() {
+  if (outcome_.data_loss.empty() || request_.policy.keeps_own_log || !snapshot_.offload_record ||
+      std::exchange(has_requested_load_, true) || has_member_log(base_, seal_responses_)) {
+    return false;
+  }
+  // Without a sign of a backlog, no promotion waits for a store that is down.
+  if (snapshot_.offload_record->offload.runs.empty() &&
+      cluster_.get_hosts().at(choice_.witness.name).readable_store_id == 0) {
+    return false;
+  }
+  const SealResponse& replica = seal_responses_.at(choice_.primary.name);
+  const Lsn end_lsn = rules_.get_load_limit(base_, replica);
+  if (!replica.is_log_intact || end_lsn <= outcome_.end_lsn) return false;
+  start_copy(choice_.witness, {.base = base_,
+                               .term = record_.claimed_term,
+                               .start_lsn = replica.flush_lsn,
+                               .end_lsn = end_lsn,
+                               .adapter_metadata = replica.adapter_metadata,
+                               .should_load_offloaded_log = true});
+  return true;
+}
+
+void Attempt::record_offloaded_log_load(const event::LogCopied& event) {
+  awaited_nodes_.erase(event.node);
+  has_loaded_offloaded_log_ = event.incarnation.has_value();
+  if (has_loaded_offloaded_log_) return send_seal(choice_.witness, options_.request_timeout, true);
+  if (event.incarnation.error().code != ErrorCode::kLogNotRetained)
+    report_progress("continuing without the offloaded log: " + event.incarnation.error().message);
+  end_seal();
 }
 
 // Step::kSynchronize
@@ -603,10 +644,20 @@ void Attempt::start_synchronization() {
           : plan_synchronization(log, primary, options_.max_blocking_copy_bytes);
   request.term = record_.claimed_term;
   request.is_forced = request_.policy.is_forced();
+  request.verified_lsn = find_verified_lsn(base_, seal_responses_, snapshot_);
+  if (const std::optional<Lsn> lsn = record_.pending->verified_lsn)
+    request.verified_lsn = std::min(*lsn, request.verified_lsn.value_or(kMaxLsn));
   witness_request_ = request;
   request.next_witness_address = choice_.witness.address;
   set_sources(request, log, primary);
   set_sources(witness_request_, log, witness);
+  const auto loaded = seal_responses_.find(witness);
+  if (has_loaded_offloaded_log_ && loaded != seal_responses_.end() &&
+      loaded->second.flush_lsn == outcome_.end_lsn) {
+    request.witness_sources = {choice_.witness};
+    // Tells the primary that this source serves it although the term does not list it.
+    request.should_load_offloaded_log = true;
+  }
   if (outcome_.has_log_gap) {
     report_progress(fmt::format(
         "{} has removed log above lsn={} that no witness has; commits wait for a replica's resync",
@@ -659,6 +710,9 @@ void Attempt::start_activation() {
   if (choice_.primary.name != base_.primary.name) kLogGapEndField.clear_value(next_);
   if (outcome_.has_log_gap) kLogGapEndField.set_value(next_, outcome_.end_lsn);
   if (request_.policy.is_forced()) set_override_term(next_, next_.term);
+  const std::optional<OffloadRecord>& offload = snapshot_.offload_record;
+  record_unverified_log(next_, witness_request_.verified_lsn.value_or(kMaxLsn),
+                        offload ? offload->floor_lsn : Lsn{});
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
   next_.history = plan_history(next_, witness_request_.slots, options_.history_limits);
   actions_.emplace_back(action::ActivateTerm{

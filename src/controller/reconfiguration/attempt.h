@@ -55,6 +55,8 @@ class Attempt final : public Procedure {
   void record_seal(const event::NodeSealed& event);
   void review_seal();
   void end_seal();
+  bool start_offloaded_log_load();
+  void record_offloaded_log_load(const event::LogCopied& event);
   void start_synchronization();
   void record_synchronization(const event::LogCopied& event);
   void start_activation();
@@ -86,6 +88,9 @@ class Attempt final : public Procedure {
   std::vector<Member> unsealed_nodes_;
   SealResponses seal_responses_;
   SealOutcome outcome_;
+  /// See Synchronize::should_load_offloaded_log.
+  bool has_requested_load_ = false;
+  bool has_loaded_offloaded_log_ = false;
   Synchronize witness_request_;
   bool is_witness_deferred_ = false;
   Configuration next_;

@@ -64,8 +64,11 @@ void LogCopy::handle_response(const Result<SynchronizeResponse>& response) {
   }
   if (now - report_time_ >= kReportInterval) {
     report_time_ = now;
-    on_progress_(fmt::format("{} has {} left to copy", node_.name,
-                             format_size(request_.end_lsn - flush_lsn_)));
+    on_progress_(request_.should_load_offloaded_log && request_.witness_sources.empty()
+                     ? fmt::format("{} has verified {} of offloaded log", node_.name,
+                                   format_size(flush_lsn_ - request_.start_lsn))
+                     : fmt::format("{} has {} left to copy", node_.name,
+                                   format_size(request_.end_lsn - flush_lsn_)));
   }
   repeat_timer_->start(std::max(request_time_ + kMinRequestInterval - now, Duration{}));
 }

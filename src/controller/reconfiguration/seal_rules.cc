@@ -366,6 +366,37 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
   return outcome;
 }
 
+bool has_member_log(const Configuration& base, const SealResponses& responses) {
+  return std::ranges::any_of(responses, [&](const auto& entry) {
+    const auto& [name, response] = entry;
+    return (name == base.primary.name || find_witness(base, name)) &&
+           std::max(get_held_end(response), response.tail_end_lsn) > Lsn{};
+  });
+}
+
+/// The seal compares a restarted primary with each witness, and with each replica that it does not
+/// list. Its own commit_lsn is a position that a witness reported before the restart.
+std::optional<Lsn> find_verified_lsn(const Configuration& base, const SealResponses& responses,
+                                     const StatusSnapshot& snapshot) {
+  const SealResponse* primary = find_response(base.primary, responses);
+  if (!get_database_traits(base).writes_without_term || !primary || !primary->is_log_intact ||
+      primary->incarnation == base.primary.incarnation) {
+    return std::nullopt;
+  }
+  Lsn lsn = primary->commit_lsn;
+  for (const auto& [name, response] : responses) {
+    if (find_witness(base, name) && response.is_log_intact) lsn = std::max(lsn, response.flush_lsn);
+  }
+  for (const Member& replica : base.replicas) {
+    const DatabaseStatus* status = snapshot.find_database(replica.name);
+    if (status && status->system_id == base.system_id &&
+        std::ranges::count(primary->uncompared_replicas, replica.name) == 0) {
+      lsn = std::max(lsn, status->commit_position.lsn);
+    }
+  }
+  return lsn;
+}
+
 bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,
                              const StatusSnapshot& snapshot) {
   const auto is_flagged = [](const auto* report) {

@@ -63,6 +63,14 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
                                    const StatusSnapshot& snapshot, SealPolicy policy,
                                    const NextPrimary& next_primary = {});
 
+/// Returns true if a sealed member has any log, also behind damage.
+bool has_member_log(const Configuration& base, const SealResponses& responses);
+
+/// If a primary that writes without a term has restarted, returns the position up to which its log
+/// is known to be the one that was committed before. Its disk can be old above that.
+std::optional<Lsn> find_verified_lsn(const Configuration& base, const SealResponses& responses,
+                                     const StatusSnapshot& snapshot);
+
 /// Returns true if the registry or any member shows that the primary is asynchronous, or has been.
 bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,
                              const StatusSnapshot& snapshot);

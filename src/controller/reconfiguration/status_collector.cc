@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "controller/placement/store_access.h"
-#include "protocol/override_term.h"
-
 namespace walwitness {
 
 StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cluster,
@@ -32,11 +29,9 @@ StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cl
     if (node && node->log_report) snapshot_.log_reports[replica.name] = *node->log_report;
   }
 
-  // After an override, a recorded position can lie in log that the history has dropped. A recovery
-  // of the registry sets an override term that no active term has reached yet.
-  const OffloadRecord* record = find_offloaded_log(cluster, base.stream);
-  if (record && record->term >= std::min(get_override_term(base), base.term))
-    snapshot_.offload_record = *record;
+  const OffloadRecord* record = cluster.find_offload_record(base.stream);
+  if (record && is_record_of_stream(*record, base))
+    snapshot_.offload_record = clip_record(*record, base);
 
   std::vector<Member> witnesses = base.previous_witnesses;
   std::erase_if(witnesses, [&](const Member& witness) {

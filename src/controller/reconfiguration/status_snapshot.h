@@ -17,7 +17,7 @@ struct StatusSnapshot {
   std::map<std::string, Result<std::optional<StreamStatus>>> witnesses;
   /// From the replicas' node records.
   std::map<std::string, LogReport> log_reports;
-  /// From the registry, if it has runs. Its values are those of some seconds ago.
+  /// From the registry, after clip_record. Its values are those of some seconds ago.
   std::optional<OffloadRecord> offload_record;
 
   /// Both return nullptr unless the node answered with a status of the stream.

@@ -44,6 +44,11 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
     }
     record.claimed_term = term_;
     record.claim_id = 0;
+    // An interrupted attempt can have copied the unverified log to the nodes that verify it.
+    if (record.pending && record.pending->verified_lsn) {
+      pending_.verified_lsn =
+          std::min(*record.pending->verified_lsn, pending_.verified_lsn.value_or(kMaxLsn));
+    }
     record.pending = pending_;
     return true;
   };

@@ -407,7 +407,8 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
   std::vector<Member> list_witness_sources() const {
     std::vector<Member> witnesses = request_.witness_sources;
     std::erase_if(witnesses, [&](const Member& source) {
-      return find_witness(request_.base, source.name) == nullptr;
+      // An unlisted host serves standbys only after it has loaded offloaded log.
+      return !find_witness(request_.base, source.name) && !request_.should_load_offloaded_log;
     });
     return witnesses;
   }

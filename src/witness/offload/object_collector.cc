@@ -1,6 +1,7 @@
 #include "witness/offload/object_collector.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/logging.h"
 #include "witness/offload/object_listing.h"
@@ -11,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxRemovalCount = 32;
+/// A backlog of 1 TiB, so that a malformed record cannot exhaust the memory.
+constexpr size_t kMaxMissingCount = 65536;
 constexpr Duration kRetryDelay = 2s;
 /// Bounds the cost of listings: a backlog of 430 GB is listed every four minutes at most.
 constexpr Duration kDelayPerNeededObject = 10ms;
@@ -18,11 +21,13 @@ constexpr Duration kDelayPerNeededObject = 10ms;
 }  // namespace
 
 ObjectCollector::ObjectCollector(EventLoop& loop, OffloadHost& host, std::string witness_name,
-                                 Duration sweep_interval)
+                                 const StreamOptions& options,
+                                 std::function<void(std::vector<ObjectId>)> on_missing)
     : loop_(loop),
       host_(host),
       witness_name_(std::move(witness_name)),
-      sweep_interval_(sweep_interval),
+      options_(options),
+      on_missing_(std::move(on_missing)),
       timer_(loop.create_timer([this] { start_sweep(); })) {}
 
 void ObjectCollector::set_records(const std::string& stream,
@@ -36,6 +41,7 @@ void ObjectCollector::set_records(const std::string& stream,
   }
   StreamState& state = streams_[stream];
   if (!state.stream_record || state.offload_record->floor_lsn != offload_record->floor_lsn ||
+      state.offload_record->offload.runs.empty() != offload_record->offload.runs.empty() ||
       state.stream_record->active.term != stream_record->active.term ||
       state.stream_record->is_deleted != stream_record->is_deleted) {
     state.due_time = {};
@@ -78,10 +84,15 @@ void ObjectCollector::start_sweep() {
   // The store may be another cluster's until its marker has been read.
   if (host_.store_id == 0 || host_.is_store_failing) return timer_->start(kRetryDelay);
   swept_stream_ = next->first;
-  next->second.due_time = now + sweep_interval_;
+  // Each object of this record was stored before the listing starts.
+  const std::shared_ptr<const OffloadRecord> record = next->second.offload_record;
+  const bool has_backlog = !record->offload.runs.empty() && !next->second.stream_record->is_deleted;
+  next->second.due_time =
+      now + (has_backlog ? options_.store_probe_interval : options_.object_sweep_interval);
   has_failed_ = false;
   list_log_objects(*host_.store, loop_, format_stream_prefix(host_.cluster_id, swept_stream_),
-                   lifetime_, [this](const Result<std::vector<ObjectId>>& objects) {
+                   lifetime_, [this, record](const Result<std::vector<ObjectId>>& objects) {
+                     if (objects) find_missing_objects(*record, *objects);
                      objects ? judge_objects(*objects) : record_failure(objects.error());
                      remove_objects();
                    });
@@ -106,6 +117,27 @@ void ObjectCollector::judge_objects(const std::vector<ObjectId>& objects) {
       unneeded_objects_.push_back(id);
     }
   }
+}
+
+void ObjectCollector::find_missing_objects(const OffloadRecord& record,
+                                           const std::vector<ObjectId>& objects) {
+  std::set<std::tuple<Term, Lsn, Lsn>> listed_objects;
+  for (const ObjectId& id : objects) {
+    if (id.system_id == record.system_id) listed_objects.emplace(id.term, id.begin_lsn, id.end_lsn);
+  }
+  std::vector<ObjectId> missing_objects;
+  for (const OffloadedRun& run : record.offload.runs) {
+    for (Lsn lsn = std::max(run.begin_lsn, record.floor_lsn);
+         lsn < run.end_lsn && missing_objects.size() < kMaxMissingCount;) {
+      const ObjectRange range =
+          get_object_range({run.begin_lsn, run.stored_end_lsn}, lsn, options_.object_bytes);
+      lsn = range.end_lsn;
+      if (listed_objects.contains({run.term, range.begin_lsn, range.end_lsn})) continue;
+      missing_objects.push_back({host_.cluster_id, swept_stream_, record.system_id, run.term,
+                                 range.begin_lsn, range.end_lsn});
+    }
+  }
+  if (!missing_objects.empty()) on_missing_(std::move(missing_objects));
 }
 
 void ObjectCollector::remove_objects() {

@@ -9,11 +9,14 @@
 namespace walwitness {
 
 /// Deletes the objects that the registry shows to be unneeded, for the streams that this host owns
-/// and for deleted ones. Lists one stream at a time. Used only on the control loop.
+/// and for deleted ones. The same listings show the recorded objects that are missing. Lists one
+/// stream at a time. Used only on the control loop.
 class ObjectCollector {
  public:
+  /// `on_missing` receives objects of one stream that a listing has omitted, in rising order.
   ObjectCollector(EventLoop& loop, OffloadHost& host, std::string witness_name,
-                  Duration sweep_interval);
+                  const StreamOptions& options,
+                  std::function<void(std::vector<ObjectId>)> on_missing);
 
   /// Takes the registry's values, as one watch has delivered them. Either can be null.
   void set_records(const std::string& stream, std::shared_ptr<const StreamRecord> stream_record,
@@ -38,13 +41,15 @@ class ObjectCollector {
 
   void start_sweep();
   void judge_objects(const std::vector<ObjectId>& objects);
+  void find_missing_objects(const OffloadRecord& record, const std::vector<ObjectId>& objects);
   void remove_objects();
   void record_failure(const Error& error);
 
   EventLoop& loop_;
   OffloadHost& host_;
   std::string witness_name_;
-  Duration sweep_interval_;
+  const StreamOptions& options_;
+  std::function<void(std::vector<ObjectId>)> on_missing_;
   std::map<std::string, StreamState> streams_;
   /// Empty between sweeps.
   std::string swept_stream_;

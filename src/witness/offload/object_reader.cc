@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "object_store/store_marker.h"
 
 namespace walwitness {
@@ -53,6 +54,7 @@ void ObjectReader::start_download(Download& download, uint64_t budget_bytes) {
 
 void ObjectReader::request_object(Download& download) {
   const auto on_object = [this, &download](const Result<Bytes>& object) {
+    download.object = object.value_or(Bytes{});
     if (!object) return handle_failure(download, object.error());
     Result<std::vector<ObjectBlock>> blocks = decode_object(download.id, *object);
     if (!blocks) return handle_failure(download, blocks.error());
@@ -112,7 +114,8 @@ void ObjectReader::decode_blocks(Download& download, size_t first_index) {
       });
 }
 
-/// A wrong bucket or an unmounted directory lacks every object, and must not break a slot.
+/// A wrong bucket or an unmounted directory lacks every object, and a faulty network damages each
+/// download differently. Neither must break a slot.
 void ObjectReader::handle_failure(Download& download, const Error& error) {
   const auto report_unavailable = [this, &download](const Error& cause) {
     last_error_ = {
@@ -123,7 +126,9 @@ void ObjectReader::handle_failure(Download& download, const Error& error) {
   };
   if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorruption)
     return report_unavailable(error);
-  if (std::exchange(download.is_second_attempt, true)) {
+  const uint32_t checksum = compute_checksum(download.object.view());
+  if (const std::optional<uint32_t> previous = std::exchange(download.failed_checksum, checksum)) {
+    if (*previous != checksum) return report_unavailable(error);
     const ObjectId id = download.id;
     abort_download(download, {ErrorCode::kCorruption, error.message});
     return on_lost_(id, error);

@@ -12,8 +12,8 @@ namespace walwitness {
 /// verifies each block that it returns.
 class ObjectReader {
  public:
-  /// `on_lost` reports an object that is missing or damaged at two attempts, between which the
-  /// store had its marker.
+  /// `on_lost` reports an object that is missing, or has the same damage, at two attempts, between
+  /// which the store had its marker.
   ObjectReader(OffloadContext& context, std::function<void(const ObjectId&, const Error&)> on_lost)
       : context_(context), on_lost_(std::move(on_lost)) {}
 
@@ -47,14 +47,16 @@ class ObjectReader {
 
     ObjectId id;
     CounterShare charge;
-    /// Empty until the object has arrived.
+    /// Both are empty until the object has arrived, and share their memory.
+    Bytes object;
     std::vector<ObjectBlock> blocks;
     /// The verified log of each block, from its decompression until its last byte is read.
     std::vector<Bytes> block_logs;
     std::vector<PendingRead> reads;
     bool is_started = false;
     bool is_decoding = false;
-    bool is_second_attempt = false;
+    /// Of `object` at the first attempt, if that was missing or damaged.
+    std::optional<uint32_t> failed_checksum;
     TimePoint expiry_time;
     Lifetime lifetime;
   };

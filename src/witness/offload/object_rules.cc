@@ -1,7 +1,7 @@
 #include "witness/offload/object_rules.h"
 
+#include "protocol/object_history.h"
 #include "protocol/override_term.h"
-#include "witness/offload/object_history.h"
 #include "witness/offload/run_list.h"
 
 namespace walwitness {

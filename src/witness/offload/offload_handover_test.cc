@@ -1,4 +1,4 @@
-#include "protocol/data_loss_list.h"
+#include "protocol/object_history.h"
 #include "protocol/override_term.h"
 #include "witness/offload/offload_testing.h"
 
@@ -12,13 +12,20 @@ class OffloadHandoverTest : public OffloadTest {
   OffloadHandoverTest() { start_host(successor_); }
 
   /// Starts the next term on `successor_` without any answer of `host_`.
-  void replace_destroyed_host(Lsn east_lsn) {
+  void replace_destroyed_host(Lsn east_lsn, std::optional<Lsn> verified_lsn = {}) {
     host_.machine.lose_power();
     Synchronize request = make_synchronize(
         stream_, Term{2}, stream_.get_end_lsn(),
         {{"east", SlotState::kActive, east_lsn}, {"west", SlotState::kActive, {}}});
     request.commit_lsn = request.end_lsn;
     request.witness_sources.clear();
+    if ((request.verified_lsn = verified_lsn)) {
+      Configuration next = stream_.configuration;
+      next.term = request.term;
+      next.history.push_back({request.term, request.end_lsn});
+      record_unverified_log(next, *verified_lsn, Lsn{});
+      stream_.configuration.settings = next.settings;
+    }
     start_term(stream_, successor_, request);
     publish_stream(stream_);
   }
@@ -183,11 +190,12 @@ class OldPrimaryDiskTest : public OffloadHandoverTest {
   void continue_from_old_disk(Lsn fork_lsn, size_t replaced_bytes) {
     stream_.log.resize(fork_lsn.value);
     stream_.add_records(replaced_bytes, 500);
-    replace_destroyed_host(Lsn{});
+    replace_destroyed_host(Lsn{}, fork_lsn);
     writer_ = open_writer(stream_);
     commit_steadily(kMiB);
     expect_whole_log(stream_, *open_reader(stream_, "west"));
     poll_until([&] { return !get_host_status(successor_).orphans.empty(); });
+    EXPECT_EQ(get_host_status(successor_).orphans.front().start_lsn, fork_lsn);
   }
 };
 
@@ -195,15 +203,19 @@ TEST_F(OldPrimaryDiskTest, UsesNoObjectOfLogThatAnOverrideReplaces) {
   offload_backlog(kMiB);
   publish_offload_record(stream_, host_);
   set_override_term(stream_.configuration, Term{2});
-  set_data_losses(stream_.configuration, {{Term{2}, Lsn{300'000}, Lsn{500'000}}});
   continue_from_old_disk(Lsn{300'000}, 200'000);
-  EXPECT_EQ(get_host_status(successor_).orphans.front().start_lsn, Lsn{300'000});
 }
 
 TEST_F(OldPrimaryDiskTest, UsesNoObjectThatContinuesBeyondItsTermWithoutAnOverride) {
   offload_backlog(kMiB);
   publish_offload_record(stream_, host_);
   continue_from_old_disk(Lsn{300'000}, 1000);
+}
+
+TEST_F(OldPrimaryDiskTest, UsesNoObjectThatThePrimaryHasWrittenPastWithoutAnOverride) {
+  offload_backlog(kMiB);
+  publish_offload_record(stream_, host_);
+  continue_from_old_disk(Lsn{300'000}, kMiB);
 }
 
 TEST_F(OffloadHandoverTest, KeepsWhatAnOverrideDropsUntilItIsDiscarded) {

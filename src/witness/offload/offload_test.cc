@@ -135,6 +135,35 @@ TEST_F(OffloadTest, ReportsAHungStoreWithinTenSeconds) {
   EXPECT_THAT(get_host_status(host_).object_store_error, HasSubstr("has not answered for 5s"));
 }
 
+TEST_F(OffloadTest, FindsMissingObjectsThatNoReplicaHasRead) {
+  publish_offload_record(stream_, host_);
+  commit_steadily(2 * kMiB);
+  wait_for_uploads(host_);
+  publish_offload_record(stream_, host_);
+  const size_t object_count = count_objects();
+  server_.objects.erase(get_key(3));
+  server_.objects.erase(get_key(20));
+  world_.run_for(30s);
+  EXPECT_EQ(count_objects(), object_count);
+
+  release_database_log();
+  EXPECT_EQ(get_status(stream_, host_).unprotected_reason, "");
+  server_.objects.erase(get_key(9));
+  world_.run_for(10s);
+  EXPECT_NE(get_status(stream_, host_).unprotected_reason, "");
+}
+
+TEST_F(OffloadTest, DamagedDownloadsBreakNoSlot) {
+  offload_backlog(kMiB);
+  release_database_log();
+  server_.options.transfer_error_probability = 0.7;
+  const auto west = open_reader(stream_, "west");
+  world_.run_for(30s);
+  EXPECT_EQ(get_state("west"), SlotState::kActive);
+  server_.options.transfer_error_probability = 0;
+  expect_whole_log(stream_, *west);
+}
+
 TEST_F(OffloadTest, RepairsMissingAndDamagedObjectsFromTheDatabase) {
   offload_backlog(kMiB);
   server_.objects.erase(get_key(3));

@@ -4,8 +4,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
-#include "protocol/override_term.h"
-#include "witness/offload/object_history.h"
+#include "protocol/object_history.h"
 
 namespace walwitness {
 namespace {
@@ -82,24 +81,29 @@ bool OffloadedLog::is_recorded_owner(std::string_view witness_name) const {
 
 void OffloadedLog::add_runs(const OffloadState& state, Lsn end_lsn) {
   if (state.runs.empty() || state.store_id != context_.host.store_id || !check_store()) return;
-  const Configuration& configuration = metadata_.configuration;
-  const History history = get_object_history(configuration);
+  const History history = get_object_history(metadata_.configuration);
   OffloadedRuns runs;
   for (const OffloadedRun& run : state.runs) {
-    const Lsn timeline_end_lsn = find_timeline_end(history, run.term).value_or(Lsn{});
-    Lsn valid_lsn = std::min(timeline_end_lsn, end_lsn);
-    // Only an override records where the log that it drops begins. Otherwise an object that
-    // continues beyond the log shows an old disk, and its start can be on another branch too.
-    if (valid_lsn < run.stored_end_lsn &&
-        (end_lsn < timeline_end_lsn || get_override_term(configuration) <= run.term))
-      valid_lsn = Lsn{valid_lsn.value - valid_lsn.value % grid_bytes_};
     OffloadedRuns part = {run};
-    truncate_runs(part, valid_lsn, grid_bytes_);
+    truncate_runs(part, std::min(find_timeline_end(history, run.term).value_or(Lsn{}), end_lsn),
+                  grid_bytes_);
     runs.insert(runs.end(), part.begin(), part.end());
   }
   runs = merge_runs({}, runs, grid_bytes_);
   drop_runs_below(runs, lost_end_lsn_, grid_bytes_);
   store_runs(runs);
+}
+
+void OffloadedLog::add_listed_objects(const std::vector<ObjectId>& objects, Lsn begin_lsn,
+                                      Lsn end_lsn) {
+  OffloadState found{.store_id = context_.host.store_id};
+  for (const ObjectId& id : objects) {
+    if (id.system_id == metadata_.configuration.system_id && id.end_lsn > begin_lsn &&
+        id.begin_lsn.value / grid_bytes_ == (id.end_lsn.value - 1) / grid_bytes_) {
+      found.runs.push_back(make_run_of(id));
+    }
+  }
+  add_runs(found, end_lsn);
 }
 
 void OffloadedLog::drop_replaced_log() {
@@ -174,11 +178,33 @@ void OffloadedLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done
   }
 }
 
-void OffloadedLog::drop_lost_object(const ObjectId& id, const Error& error) {
+bool OffloadedLog::contains_object(const ObjectId& id) const {
   const OffloadedRun* run = find_offloaded_run(state_.runs, id.begin_lsn);
-  if (!run || locate_object(*run, id.begin_lsn) != id) return;
-  log_error("stream {}: the offloaded log in [{}, {}) is lost: {}", id.stream, id.begin_lsn,
-            id.end_lsn, error);
+  return run && locate_object(*run, id.begin_lsn) == id;
+}
+
+void OffloadedLog::verify_objects(std::vector<ObjectId> objects) {
+  if (!unverified_objects_.empty()) return;
+  unverified_objects_ = std::move(objects);
+  verify_next_object();
+}
+
+void OffloadedLog::verify_next_object() {
+  while (!unverified_objects_.empty() && !contains_object(unverified_objects_.back()))
+    unverified_objects_.pop_back();
+  if (unverified_objects_.empty() || !check_store()) return unverified_objects_.clear();
+  const ObjectId& id = unverified_objects_.back();
+  reader_.read_object(id, id.begin_lsn, 1, /*is_urgent=*/false, [this](const Result<Bytes>& data) {
+    if (!data && data.error().code != ErrorCode::kCorruption) return unverified_objects_.clear();
+    unverified_objects_.pop_back();
+    verify_next_object();
+  });
+}
+
+void OffloadedLog::drop_lost_object(const ObjectId& id, const Error& error) {
+  if (!contains_object(id)) return;
+  log_error("stream {}: object {} with the log in [{}, {}) is lost: {}", id.stream,
+            format_object_key(id), id.begin_lsn, id.end_lsn, error);
   drop_object(state_.runs, id.begin_lsn, grid_bytes_);
   lost_end_lsn_ = std::max(lost_end_lsn_, id.end_lsn);
   store_.save();

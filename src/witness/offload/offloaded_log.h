@@ -40,6 +40,9 @@ class OffloadedLog {
   /// Adds the runs of `state` that are in this host's store and the stream's history, up to
   /// `end_lsn`. Does nothing if that would exceed OffloadState::kMaxRunCount.
   void add_runs(const OffloadState& state, Lsn end_lsn = kMaxLsn);
+  /// The same for those objects of a listing that end above `begin_lsn`.
+  void add_listed_objects(const std::vector<ObjectId>& objects, Lsn begin_lsn,
+                          Lsn end_lsn = kMaxLsn);
   /// Drops what the stream's term has replaced; see get_object_history.
   void drop_replaced_log();
   /// Takes over the floor and the runs of the registry's record.
@@ -53,11 +56,17 @@ class OffloadedLog {
 
   /// As ObjectReader::read_object. A run must contain `begin_lsn`. A lost object leaves its run.
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done);
+  /// Reads those of `objects` that are in a run, one at a time and the last first, so that each
+  /// lost one leaves its run. Stops at the first that the store neither returns nor reports as
+  /// lost.
+  void verify_objects(std::vector<ObjectId> objects);
   void handle_tick(TimePoint now) { reader_.handle_tick(now); }
 
  private:
   void store_runs(const OffloadedRuns& added);
   ObjectId locate_object(const OffloadedRun& run, Lsn lsn) const;
+  bool contains_object(const ObjectId& id) const;
+  void verify_next_object();
   void drop_lost_object(const ObjectId& id, const Error& error);
 
   OffloadContext& context_;
@@ -71,6 +80,8 @@ class OffloadedLog {
   /// The end of the last lost object. The runs of others may still list it, so they count from
   /// here.
   Lsn lost_end_lsn_;
+  /// The last one is being read.
+  std::vector<ObjectId> unverified_objects_;
 };
 
 }  // namespace walwitness

@@ -126,17 +126,8 @@ void StreamOffloader::finish_search(const Result<std::vector<ObjectId>>& objects
     search_time_ = context_.shard.loop.get_time() + kSearchRetryDelay;
     return;
   }
-  const uint64_t grid_bytes = context_.shard.options.object_bytes;
-  const Lsn needed_lsn = get_needed_lsn();
-  OffloadState found{.store_id = context_.shard.offload.host.store_id};
-  for (const ObjectId& id : *objects) {
-    if (id.system_id == context_.metadata.configuration.system_id && id.end_lsn > needed_lsn &&
-        id.begin_lsn.value / grid_bytes == (id.end_lsn.value - 1) / grid_bytes) {
-      found.runs.push_back(make_run_of(id));
-    }
-  }
   const uint64_t known_bytes = count_offloaded_bytes(offloaded_.get_runs());
-  offloaded_.add_runs(found);
+  offloaded_.add_listed_objects(*objects, get_needed_lsn());
   if (const uint64_t bytes = count_offloaded_bytes(offloaded_.get_runs()); bytes > known_bytes) {
     log_info("stream {}: found {} more bytes of its log in the object store", context_.get_name(),
              bytes - known_bytes);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "witness/offload/object_history.h"
+#include "protocol/object_history.h"
 
 namespace walwitness {
 namespace {

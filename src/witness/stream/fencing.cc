@@ -106,7 +106,8 @@ Status validate_request(const Synchronize& request) {
   RETURN_IF_ERROR(validate_slots(request.slots));
   RETURN_IF_ERROR(validate_offload_state(request.offload));
   if (request.term < request.base.term || request.term == Term{} ||
-      request.start_lsn > request.end_lsn || request.end_lsn > kMaxStreamLsn) {
+      request.start_lsn > request.end_lsn ||
+      (request.should_load_offloaded_log ? request.start_lsn : request.end_lsn) > kMaxStreamLsn) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "stream {}: Synchronize has term={}, base.term={} and range [{}, {}); expected "

@@ -105,6 +105,7 @@ void Stream::update_role() {
 }
 
 void Stream::stop_activity(const Error& error) {
+  loader_.reset();
   if (const auto service = std::move(service_)) service->close(error);
   if (const auto synchronizer = std::move(synchronizer_)) synchronizer->cancel(error);
 }

@@ -7,6 +7,7 @@
 
 #include "registry/schema.h"
 #include "witness/native/replica_verifier.h"
+#include "witness/offload/offloaded_log_loader.h"
 #include "witness/stream/fencing.h"
 #include "witness/stream/stream_service.h"
 #include "witness/stream/synchronizer.h"
@@ -45,6 +46,10 @@ class Stream final : public AdapterStream {
   /// Either can be null.
   void apply_record(std::shared_ptr<const StreamRecord> record,
                     std::shared_ptr<const OffloadRecord> offload_record);
+  /// See OffloadedLog::verify_objects.
+  void verify_objects(std::vector<ObjectId> objects) {
+    log_.get_offloaded_log().verify_objects(std::move(objects));
+  }
   /// A request that has not started is dropped once `caller_token` has expired.
   void serve_log(ReadLog request, Callback<ReadLogResponse> reply,
                  std::weak_ptr<void> caller_token);
@@ -72,6 +77,7 @@ class Stream final : public AdapterStream {
   const std::string& get_host_name() const override { return identity_.name; }
   const Configuration& get_configuration() const override { return metadata_.configuration; }
   WitnessRole get_role() const override { return role_; }
+  bool has_loaded_offloaded_log() const override { return loader_ && loader_->is_complete(); }
   Lsn get_start_lsn() const override { return log_.get_start_lsn(); }
   Lsn get_flush_lsn() const override { return log_.get_end_lsn(); }
   Lsn get_commit_lsn() const override { return std::min(metadata_.commit_lsn, get_flush_lsn()); }
@@ -125,6 +131,7 @@ class Stream final : public AdapterStream {
   void truncate_for_transition();
   void install_for_transition();
   void finish_transition(const Status& status);
+  Result<SynchronizeResponse> load_offloaded_log(const Synchronize& request);
   void start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply);
 
   struct PacedRead {
@@ -156,6 +163,7 @@ class Stream final : public AdapterStream {
   std::vector<Slot> reported_slots_;
   std::unique_ptr<StreamService> service_;
   std::unique_ptr<Synchronizer> synchronizer_;
+  std::unique_ptr<OffloadedLogLoader> loader_;
 
   /// For the next transition, and for the current one.
   std::optional<Configuration> announced_;

@@ -106,8 +106,23 @@ void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> repl
         if (status && request.is_joining)
           status = check_join(metadata_, get_newest_configuration(), identity_.name);
         if (!status) return reply(make_error(status.error()));
+        if (request.should_load_offloaded_log) return reply(load_offloaded_log(request));
         start_synchronizer(request, reply);
       });
+}
+
+Result<SynchronizeResponse> Stream::load_offloaded_log(const Synchronize& request) {
+  if (loader_ && loader_->get_term() == request.term) return loader_->get_response();
+  const bool has_copied = (synchronizer_ && synchronizer_->get_term() == request.term) ||
+                          (metadata_.pending && metadata_.pending->term == request.term);
+  if (request.term == request.base.term || has_copied || service_) {
+    return make_error(ErrorCode::kConflict,
+                      "stream {}: witness {} serves term={}, or already has the log of term={}",
+                      request.base.stream, identity_.name, request.base.term, request.term);
+  }
+  metadata_.pending.reset();
+  loader_ = std::make_unique<OffloadedLogLoader>(make_context(), request);
+  return loader_->get_response();
 }
 
 void Stream::start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply) {
@@ -118,7 +133,8 @@ void Stream::start_synchronizer(const Synchronize& request, Callback<Synchronize
   const std::optional<SynchronizedTerm>& pending = metadata_.pending;
   const bool is_fencing = request.term > request.base.term;
   const bool is_claim_synchronized = pending && pending->term > metadata_.configuration.term;
-  if (!is_fencing && (service_ || running_term > request.term || is_claim_synchronized)) {
+  if (!is_fencing &&
+      (service_ || loader_ || running_term > request.term || is_claim_synchronized)) {
     const Lsn flush_lsn = log_.get_end_lsn();
     return reply(
         SynchronizeResponse{identity_.incarnation, flush_lsn >= request.end_lsn, flush_lsn});
@@ -132,6 +148,7 @@ void Stream::start_synchronizer(const Synchronize& request, Callback<Synchronize
     return reply(make_error(status.error()));
   }
   if (synchronizer_) synchronizer_->cancel(make_term_end_error(request.term));
+  loader_.reset();
   const bool has_base_log = is_fencing && request.base.term != Term{};
   const bool drops_commits = has_base_log && request.end_lsn < get_commit_lsn();
   if (drops_commits) {
@@ -246,6 +263,7 @@ Status Stream::announce_configuration(const Configuration& configuration) {
 void Stream::promise_term(Term term) {
   if (term <= metadata_.promised_term) return;
   metadata_.promised_term = term;
+  loader_.reset();
   if (service_) service_->seal(make_term_end_error(term));
   if (synchronizer_) synchronizer_->cancel(make_term_end_error(term));
   update_role();

@@ -32,8 +32,9 @@ bool Synchronizer::copies_first_log_of_term() const {
 
 Lsn Synchronizer::adopt_offloaded_log() {
   OffloadedLog& offloaded = context_.log.get_offloaded_log();
-  offloaded.adopt_record(request_.end_lsn);
-  offloaded.add_runs(request_.offload, request_.end_lsn);
+  const Lsn end_lsn = std::min(request_.end_lsn, request_.verified_lsn.value_or(kMaxLsn));
+  offloaded.adopt_record(end_lsn);
+  offloaded.add_runs(request_.offload, end_lsn);
   const Lsn commit_lsn = std::min(request_.commit_lsn, request_.end_lsn);
   const Lsn copy_lsn = std::max(request_.start_lsn, context_.log.get_end_lsn());
   const bool saves_copy = std::ranges::any_of(offloaded.get_runs(), [&](const OffloadedRun& run) {

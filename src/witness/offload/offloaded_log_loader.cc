@@ -1,0 +1,93 @@
+#include "witness/offload/offloaded_log_loader.h"
+
+#include "base/logging.h"
+#include "witness/offload/object_listing.h"
+
+namespace walwitness {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+/// The shard's other streams wait while it verifies one part.
+constexpr uint64_t kScanPartBytes = 256 * kKiB;
+
+}  // namespace
+
+OffloadedLogLoader::OffloadedLogLoader(StreamContext context, Synchronize request)
+    : context_(context),
+      request_(std::move(request)),
+      retry_timer_(
+          context.shard.loop.create_timer([this] { scanner_ ? scan_log() : list_objects(); })) {
+  if (!context_.shard.offload.host.store) {
+    result_ = make_error(ErrorCode::kLogNotRetained, "the log host has no object store");
+  } else if (context_.log.get_end_lsn() > request_.end_lsn) {
+    result_ = make_error(ErrorCode::kLogNotRetained, "its own log ends above end_lsn={}",
+                         request_.end_lsn);
+  } else {
+    list_objects();
+  }
+}
+
+Result<SynchronizeResponse> OffloadedLogLoader::get_response() const {
+  if (result_ && !*result_) return make_error(result_->error());
+  return SynchronizeResponse{context_.device.journal->get_incarnation(), is_complete(),
+                             scanned_lsn_};
+}
+
+void OffloadedLogLoader::list_objects() {
+  if (!context_.log.get_offloaded_log().check_store()) return retry_timer_->start(kRetryDelay);
+  const OffloadHost& host = context_.shard.offload.host;
+  list_log_objects(*host.store, context_.shard.loop,
+                   format_stream_prefix(host.cluster_id, context_.get_name()), lifetime_,
+                   [this](const Result<std::vector<ObjectId>>& objects) {
+                     objects ? start_scan(*objects) : retry_timer_->start(kRetryDelay);
+                   });
+}
+
+void OffloadedLogLoader::start_scan(const std::vector<ObjectId>& objects) {
+  context_.metadata.adapter_metadata = request_.adapter_metadata;
+  context_.adapter.handle_state_change();
+  // A standby asks for the start of its segment.
+  scanned_lsn_ = record_end_lsn_ = context_.adapter.get_retained_lsn(request_.start_lsn);
+  OffloadedLog& offloaded = context_.log.get_offloaded_log();
+  offloaded.adopt_record(request_.end_lsn);
+  offloaded.add_listed_objects(objects, scanned_lsn_, request_.end_lsn);
+  scanner_ = context_.adapter.create_scanner(scanned_lsn_);
+  scanner_ ? scan_log() : end_log();
+}
+
+void OffloadedLogLoader::scan_log() {
+  LsnRange range{scanned_lsn_, std::min(scanned_lsn_ + kScanPartBytes, request_.end_lsn)};
+  // A read that finds an object lost makes it a gap.
+  if (const std::optional<LsnRange> gap = context_.log.find_gap(range))
+    range.end_lsn = gap->begin_lsn;
+  if (range.end_lsn <= scanned_lsn_) return end_log();
+  context_.read_log(scanned_lsn_, range.end_lsn - scanned_lsn_, ReadPriority::kForeground,
+                    lifetime_.guard([this](const Result<Bytes>& data) {
+                      if (!data) return retry_timer_->start(kRetryDelay);
+                      const Result<Lsn> end_lsn = scanner_->scan(data->view());
+                      if (!end_lsn) return end_log();
+                      scanned_lsn_ += data->size();
+                      record_end_lsn_ = *end_lsn;
+                      scan_log();
+                    }));
+}
+
+void OffloadedLogLoader::end_log() {
+  if (record_end_lsn_ <= request_.start_lsn || record_end_lsn_ < context_.log.get_end_lsn()) {
+    result_ = make_error(ErrorCode::kLogNotRetained,
+                         "the object store has no record that continues the log at lsn={}",
+                         request_.start_lsn);
+    return;
+  }
+  log_info("stream {}: the object store continues the log in [{}, {})", context_.get_name(),
+           request_.start_lsn, record_end_lsn_);
+  // Later commits are lost, so no seal may take this for the log of a member.
+  context_.metadata.is_log_complete = false;
+  if (record_end_lsn_ > context_.log.get_end_lsn()) context_.skip_log(record_end_lsn_);
+  context_.store.save(lifetime_.guard([this](const Status& status) {
+    result_ = status;
+    context_.adapter.handle_state_change();
+  }));
+}
+
+}  // namespace walwitness
