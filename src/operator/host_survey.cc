@@ -3,8 +3,9 @@
 namespace walwitness {
 namespace {
 
-/// The multiple of request_timeout for which the survey waits if no host answers.
+/// The multiple of request_timeout after which the survey ends in any case.
 constexpr int kTimeoutFactor = 3;
+constexpr int kTickCount = 50;
 
 }  // namespace
 
@@ -12,24 +13,28 @@ HostSurvey::HostSurvey(const ControlContext& context, ClusterState& cluster,
                        const std::string& stream, Task on_done)
     : cluster_(cluster),
       on_done_(std::move(on_done)),
-      timer_(context.loop.create_timer([this] { finish(); })) {
-  EventLoop& loop = context.loop;
+      tick_interval_(context.options.probe_timeout / kTickCount),
+      timer_(context.loop.create_timer([this] { count_tick(); })) {
   for (const auto& [name, host] : cluster.get_hosts()) {
     if (!host.node) continue;
     awaited_hosts_.insert(name);
-    auto on_status = [this, name, &loop, start_time = loop.get_time(),
-                      timeout = context.options.probe_timeout](const Result<HostStatus>& status) {
+    auto on_status = [this, name](const Result<HostStatus>& status) {
       cluster_.record_host_status(name, status);
       awaited_hosts_.erase(name);
       if (awaited_hosts_.empty()) return finish();
-      // A process that has needed long for this answer can need as long again for the next.
-      if (status) timer_->start(std::max(timeout, loop.get_time() - start_time));
+      if (!status) return;
+      remaining_tick_count_ = kTickCount;
+      timer_->start(tick_interval_);
     };
     context.nodes.get_host_status({name, host.node->address}, stream,
                                   kTimeoutFactor * context.options.request_timeout,
                                   lifetime_.guard(on_status));
   }
   if (awaited_hosts_.empty()) timer_->start({});
+}
+
+void HostSurvey::count_tick() {
+  --remaining_tick_count_ > 0 ? timer_->start(tick_interval_) : finish();
 }
 
 void HostSurvey::finish() {
