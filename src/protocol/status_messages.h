@@ -98,6 +98,8 @@ struct StreamStatus {
   std::string offload_error;
   /// With Configuration::has_parallel_flush: why the primary sends only flushed log, if it does.
   std::string parallel_flush_problem;
+  /// The log that the backfill has yet to fetch.
+  uint64_t missing_bytes = 0;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
@@ -105,7 +107,7 @@ struct StreamStatus {
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
                     is_mirror, acknowledge_delay, is_primary_replaying, has_hung_reads,
                     primary_restart, latency, offload, offloaded_bytes, needed_lsn, offload_error,
-                    parallel_flush_problem)
+                    parallel_flush_problem, missing_bytes)
 };
 
 /// A contiguous range of log that an override has dropped from the history, and that `host` keeps.
