@@ -100,6 +100,9 @@ inline constexpr int kMaxTermExchangeMs = 1000;
 /// why it sends only flushed WAL. The end of the log in each XLogData is the flush position.
 inline constexpr char kParallelFlushSetting[] = "walwitness_sender.parallel_flush";
 inline constexpr char kParallelFlushActive[] = "on";
+/// Before each CopyBothResponse to a witness, the module also reports this parameter: the
+/// postmaster's start time in microseconds since 1970.
+inline constexpr char kIncarnationParameter[] = "walwitness_sender.incarnation";
 /// How far the module sends beyond the flush position.
 inline constexpr uint64_t kMaxUnflushedBytes = 1 << 20;
 

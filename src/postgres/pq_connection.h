@@ -38,9 +38,11 @@ struct ServerSession {
   std::unique_ptr<Connection> connection;
   /// The server's IP address.
   std::string server_address;
-  /// The values of `server_version` and `in_hot_standby`. Empty if the server reported none.
-  std::map<std::string, std::string> parameters = {
-      {"server_version", ""}, {"in_hot_standby", ""}, {"walwitness_sender.parallel_flush", ""}};
+  /// The reported values of these parameters. Empty if the server reported none.
+  std::map<std::string, std::string> parameters = {{"server_version", ""},
+                                                   {"in_hot_standby", ""},
+                                                   {"walwitness_sender.parallel_flush", ""},
+                                                   {"walwitness_sender.incarnation", ""}};
 };
 
 /// A libpq connection that never blocks its loop. Commands run in order, and can be queued before

@@ -58,6 +58,7 @@ bool PrimaryLink::matches_configuration() const {
 void PrimaryLink::start_receiver() {
   receiver_ = std::make_unique<WalReceiver>(
       cluster_, receiver_options_, make_options(ConnectionPurpose::kCheckIncarnation),
+      [this](const Error& error) { record_failure(error); },
       [this](const Error& error) { handle_receiver_end(error); });
 }
 
@@ -73,6 +74,10 @@ void PrimaryLink::handle_receiver_end(const Error& error) {
   feedback_slot_.reset();
   receiver_.reset();
   retry_timer_->start(get_retry_delay(error, now - outage_time_));
+  record_failure(error);
+}
+
+void PrimaryLink::record_failure(const Error& error) {
   if (std::exchange(last_failure_, error.message) == error.message) return;
   if (error.code == ErrorCode::kStaleTerm) return log_info("{}", error.message);
   log_warning("stream {}: {}", cluster_.get_name(), get_unprotected_reason());

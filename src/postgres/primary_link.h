@@ -28,6 +28,7 @@ class PrimaryLink {
   PqOptions make_receiver_options() const;
   void start_receiver();
   void handle_receiver_end(const Error& error);
+  void record_failure(const Error& error);
   void handle_monitor_answer();
 
   ClusterView& cluster_;

@@ -89,7 +89,7 @@ std::string ReplicationConnection::get_server_parameter(const std::string& name)
 void ReplicationConnection::process_input() {
   const std::weak_ptr<void> token = lifetime_.get_token();
   while (session_.connection && !is_reading_paused_) {
-    send_next_command();
+    send_queued_commands();
     Result<std::optional<ServerMessageReader::Item>> item = reader_.take_item();
     if (item && !*item) {
       if (close_error_) fail(*close_error_);
@@ -109,10 +109,15 @@ void ReplicationConnection::process_input() {
   }
 }
 
-void ReplicationConnection::send_next_command() {
-  if (commands_.empty() || std::exchange(commands_.front()->is_sent, true)) return;
-  session_.connection->send_copy(
-      encode_message('Q', FieldWriter().write_string(commands_.front()->text).take_output()));
+/// Pipelines the commands up to the first that can enter COPY BOTH mode, which admits no query.
+void ReplicationConnection::send_queued_commands() {
+  for (const std::shared_ptr<Command>& command : commands_) {
+    if (!std::exchange(command->is_sent, true)) {
+      session_.connection->send_copy(
+          encode_message('Q', FieldWriter().write_string(command->text).take_output()));
+    }
+    if (command->handlers.on_message) return;
+  }
 }
 
 Status ReplicationConnection::handle_item(ServerMessageReader::Item item) {

@@ -63,7 +63,7 @@ class ReplicationConnection {
   Status handle_reply(Command& command, const ServerMessage& message);
   void finish_command();
 
-  void send_next_command();
+  void send_queued_commands();
   void record_server_error(std::string_view body);
   void update_transport_pause();
   void fail(Error error);

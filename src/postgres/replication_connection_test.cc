@@ -74,15 +74,15 @@ class ReplicationConnectionTest : public testing::Test {
   std::vector<Error> errors_;
 };
 
-TEST_F(ReplicationConnectionTest, RunsQueuedCommandsAndTerminatesOnlyAtItsDestruction) {
+TEST_F(ReplicationConnectionTest, PipelinesQueuedCommandsAndTerminatesOnlyAtItsDestruction) {
   execute("A");
   execute("B");
   accept_login();
-  expect_query("A");
+  expect_request(encode_message('Q', std::string("A\0", 2)) +
+                 encode_message('Q', std::string("B\0", 2)));
   EXPECT_EQ(client_->get_server_address(), "127.0.0.1");
   EXPECT_EQ(client_->get_server_parameter("in_hot_standby"), "on");
   send(encode_error({sqlstate::kUndefinedFile, "no\nfile"}, false) + encode_ready_for_query());
-  expect_query("B");
   send(encode_message('N', "") + encode_row({{"name", "value"}, {"null", std::nullopt}}) +
        encode_command_complete("B") + encode_parameter("in_hot_standby", "off") +
        encode_ready_for_query());

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "postgres/module_protocol.h"
 #include "postgres/primary_settings.h"
+#include "postgres/wire.h"
 #include "witness/retention/slot_table.h"
 
 namespace walwitness::postgres {
@@ -13,9 +14,13 @@ namespace {
 /// A walsender releases commits only when a status arrives, and ignores one that arrives just
 /// before it has caught up. Some versions also miss a wakeup until their next event.
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(3);
-/// The delay of each poll grows by this much, so that all take about 2 s.
+/// The delay of each poll grows by this much, so that all take about 4 s.
 constexpr Duration kPromotionPollStep = std::chrono::milliseconds(2);
-constexpr int kPromotionPollCount = 45;
+constexpr int kPromotionPollCount = 64;
+/// The same for a slot, with fewer tries in about 1 s, because the server logs each.
+constexpr Duration kSlotRetryStep = std::chrono::milliseconds(10);
+constexpr int kMaxSlotRetryCount = 14;
+constexpr std::string_view kObjectInUseState = "55006";
 
 bool is_in_recovery(const ReplicationConnection& connection) {
   return connection.get_server_parameter("in_hot_standby") == "on";
@@ -31,15 +36,20 @@ std::map<TimelineId, std::string> get_served_files(const ClusterView& cluster) {
 }  // namespace
 
 WalReceiver::WalReceiver(ClusterView& cluster, PqOptions options, PqOptions incarnation_options,
-                         std::function<void(Error)> on_ended)
+                         std::function<void(Error)> on_waiting, std::function<void(Error)> on_ended)
     : cluster_(cluster),
       stream_(cluster.get_stream()),
+      on_waiting_(std::move(on_waiting)),
       on_ended_(std::move(on_ended)),
       slot_name_(options.parameters.at("application_name")),
       connection_(stream_.get_loop(), std::move(options)),
       incarnation_options_(std::move(incarnation_options)),
       repeat_timer_(stream_.get_loop().create_timer([this] { repeat_status(); })) {
-  query_node_identity(connection_, get_served_files(cluster),
+  query_identity();
+}
+
+void WalReceiver::query_identity() {
+  query_node_identity(connection_, get_served_files(cluster_),
                       [this](Result<NodeIdentity> node) { handle_identity(std::move(node)); });
 }
 
@@ -77,17 +87,19 @@ void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
 }
 
 // A login costs the node 10 ms of CPU time, so repeated ones would slow the promotion that they
-// await. The WAL sender of this connection began as a cascading one, and is not used afterwards.
+// await. The WAL sender stops being a cascading one at its next IDENTIFY_SYSTEM.
 void WalReceiver::wait_for_promotion(const Error& error, int remaining_count) {
   if (remaining_count == 0 || !is_in_recovery(connection_)) return end_session(error);
+  on_waiting_(error);
   silent_tick_count_ = 0;
   // The server reports a change of in_hot_standby with the answer to any command.
   connection_.execute("SHOW wal_block_size", [=, this](const Result<PqResult>& result) {
-    has_seen_promotion_ = result && !is_in_recovery(connection_);
-    if (!result || has_seen_promotion_) return end_session(error);
-    promotion_timer_ = stream_.get_loop().create_timer(
+    if (!result) return end_session(error);
+    has_seen_promotion_ = !is_in_recovery(connection_);
+    if (has_seen_promotion_) return query_identity();
+    retry_timer_ = stream_.get_loop().create_timer(
         [=, this] { wait_for_promotion(error, remaining_count - 1); });
-    promotion_timer_->start((kPromotionPollCount - remaining_count + 1) * kPromotionPollStep);
+    retry_timer_->start((kPromotionPollCount - remaining_count + 1) * kPromotionPollStep);
   });
 }
 
@@ -98,6 +110,7 @@ void WalReceiver::start_download() {
       WalDownload::Handlers{
           .on_started =
               [this] {
+                has_copy_started_ = true;
                 // The previous COPY may have ended with unanswered requests.
                 round_trip_meter_ = {};
                 send_status(/*is_reply_requested=*/true);
@@ -112,6 +125,16 @@ void WalReceiver::start_download() {
 }
 
 void WalReceiver::handle_download_end(const Error& error) {
+  // The controller notifies the witness and the primary at once, so it can still be creating the
+  // slot. A new login would take longer than that.
+  const bool is_slot_unavailable =
+      !has_copy_started_ && (connection_.get_sqlstate() == sqlstate::kUndefinedObject ||
+                             connection_.get_sqlstate() == kObjectInUseState);
+  if (is_slot_unavailable && ++slot_retry_count_ <= kMaxSlotRetryCount) {
+    on_waiting_(error);
+    retry_timer_ = stream_.get_loop().create_timer([this] { start_download(); });
+    return retry_timer_->start(slot_retry_count_ * kSlotRetryStep);
+  }
   const bool is_previous_segment_removed =
       connection_.get_sqlstate() == "58P01" && !overlap_->is_complete() &&
       overlap_->get_end_lsn().value % metadata_.segment_bytes == 0;
@@ -162,25 +185,31 @@ void WalReceiver::handle_wal(Bytes data) {
   if (overlap_->is_complete()) check_incarnation(std::move(data));
 }
 
-/// Connects after connection_, which therefore cannot lead to a later incarnation.
+/// Without the module's report, a second login asks. It connects after connection_, which therefore
+/// cannot lead to a later incarnation.
 void WalReceiver::check_incarnation(Bytes first_data) {
   connection_.set_reading_paused(true);
+  const std::string reported_incarnation = connection_.get_server_parameter(kIncarnationParameter);
+  if (!reported_incarnation.empty()) return handle_incarnation(reported_incarnation, first_data);
   incarnation_connection_ =
       std::make_unique<PqConnection>(stream_.get_loop(), incarnation_options_);
-  incarnation_connection_->execute(
-      fmt::format("SELECT {}", kIncarnationExpression),
-      [this, first_data](const Result<PqResult>& result) {
-        if (!result) return end_session(result.error());
-        const Configuration& configuration = stream_.get_configuration();
-        if (result->get_text(0, 0) != std::to_string(configuration.primary.incarnation.value)) {
-          return end_session({ErrorCode::kWrongIncarnation,
-                              fmt::format("the node has restarted since term={} began, and needs a "
-                                          "new term from a controller",
-                                          configuration.term)});
-        }
-        incarnation_connection_.reset();
-        save_metadata(first_data);
-      });
+  incarnation_connection_->execute(fmt::format("SELECT {}", kIncarnationExpression),
+                                   [this, first_data](const Result<PqResult>& result) {
+                                     if (!result) return end_session(result.error());
+                                     handle_incarnation(result->get_text(0, 0), first_data);
+                                   });
+}
+
+void WalReceiver::handle_incarnation(const std::string& incarnation, Bytes first_data) {
+  const Configuration& configuration = stream_.get_configuration();
+  if (incarnation != std::to_string(configuration.primary.incarnation.value)) {
+    return end_session({ErrorCode::kWrongIncarnation,
+                        fmt::format("the node has restarted since term={} began, and needs a new "
+                                    "term from a controller",
+                                    configuration.term)});
+  }
+  incarnation_connection_.reset();
+  save_metadata(std::move(first_data));
 }
 
 void WalReceiver::save_metadata(Bytes first_data) {

@@ -19,12 +19,13 @@ namespace walwitness::postgres {
 class WalReceiver {
  public:
   /// The application_name in `options` also names the slot.
-  /// `incarnation_options` are for kCheckIncarnation. `on_ended` must destroy the receiver.
+  /// `incarnation_options` are for kCheckIncarnation. `on_waiting` gets the cause of each wait for
+  /// a promotion or the slot. `on_ended` must destroy the receiver.
   WalReceiver(ClusterView& cluster, PqOptions options, PqOptions incarnation_options,
-              std::function<void(Error)> on_ended);
+              std::function<void(Error)> on_waiting, std::function<void(Error)> on_ended);
 
   bool is_acknowledging() const { return writer_ != nullptr; }
-  /// Returns true if the session has ended because the node has left its recovery.
+  /// Returns true if the node has left its recovery during this session.
   bool has_seen_promotion() const { return has_seen_promotion_; }
   /// Returns true while flow control keeps the primary's messages unread.
   bool is_throttled() const { return writer_ && is_throttled_; }
@@ -47,7 +48,9 @@ class WalReceiver {
   void handle_tick(const Feedback& feedback);
 
  private:
-  /// Polls a node in recovery on the open connection, and then ends the session with `error`.
+  void query_identity();
+  /// Polls a node in recovery on the open connection. Ends the session with `error` unless the
+  /// recovery ends within `remaining_count` polls.
   void wait_for_promotion(const Error& error, int remaining_count);
   Status check_identity(const NodeIdentity& identity) const;
   void handle_identity(Result<NodeIdentity> identity);
@@ -59,6 +62,7 @@ class WalReceiver {
   /// `data` is empty for a keepalive.
   void handle_wal(Bytes data);
   void check_incarnation(Bytes first_data);
+  void handle_incarnation(const std::string& incarnation, Bytes first_data);
   void save_metadata(Bytes first_data);
   void open_writer(Bytes first_data);
   void append_wal(Bytes data);
@@ -72,6 +76,7 @@ class WalReceiver {
 
   ClusterView& cluster_;
   AdapterStream& stream_;
+  const std::function<void(Error)> on_waiting_;
   std::function<void(Error)> on_ended_;
   const std::string slot_name_;
   ReplicationConnection connection_;
@@ -87,10 +92,12 @@ class WalReceiver {
   Lsn flushed_record_end_lsn_;
   bool is_throttled_ = false;
   bool has_seen_promotion_ = false;
+  bool has_copy_started_ = false;
   /// Counts the ticks since the last message, which is cheaper than a clock read per message.
   uint32_t silent_tick_count_ = 0;
   std::unique_ptr<Timer> repeat_timer_;
-  std::unique_ptr<Timer> promotion_timer_;
+  std::unique_ptr<Timer> retry_timer_;
+  int slot_retry_count_ = 0;
   /// A position was reported after repeat_timer_ was started.
   bool has_recent_report_ = false;
   RoundTripMeter round_trip_meter_;

@@ -69,27 +69,32 @@ const char* acquire_sender() {
   return postgres::kParallelFlushActive;
 }
 
-/// Answers a witness's request with a ParameterStatus message.
-void start_stream() {
-  const char* option = GetConfigOption(postgres::kParallelFlushSetting, /*missing_ok=*/true,
-                                       /*restrict_privileged=*/false);
-  if (option == nullptr || strcmp(option, postgres::kParallelFlushActive) != 0 ||
-      postgres::decode_witness_name(application_name).term == 0) {
-    return;
-  }
+void send_parameter_status(const char* name, const char* value) {
   if (message.data == nullptr) {
     MemoryContext previous_context = MemoryContextSwitchTo(TopMemoryContext);
     initStringInfo(&message);
     MemoryContextSwitchTo(previous_context);
   }
+  resetStringInfo(&message);
+  pq_send_ascii_string(&message, name);
+  pq_send_ascii_string(&message, value);
+  next_methods->putmessage('S', message.data, static_cast<size_t>(message.len));
+}
+
+/// Tells a witness the incarnation, and answers its request for the parallel flush.
+void start_stream() {
+  if (postgres::decode_witness_name(application_name).term == 0) return;
+  constexpr int64 kUnixEpochOffsetUs = (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY;
+  send_parameter_status(postgres::kIncarnationParameter,
+                        psprintf(INT64_FORMAT, PgStartTime + kUnixEpochOffsetUs));
+  const char* option = GetConfigOption(postgres::kParallelFlushSetting, /*missing_ok=*/true,
+                                       /*restrict_privileged=*/false);
+  if (option == nullptr || strcmp(option, postgres::kParallelFlushActive) != 0) return;
   const char* status = acquire_sender();
   is_active = strcmp(status, postgres::kParallelFlushActive) == 0;
   early_end_lsn = InvalidXLogRecPtr;
   has_unreported_flush = false;
-  resetStringInfo(&message);
-  pq_send_ascii_string(&message, postgres::kParallelFlushSetting);
-  pq_send_ascii_string(&message, status);
-  next_methods->putmessage('S', message.data, static_cast<size_t>(message.len));
+  send_parameter_status(postgres::kParallelFlushSetting, status);
 }
 
 void queue_message() {

@@ -64,6 +64,9 @@ void Session::start_replication(const ReplicationCommand& command) {
   has_sent_copy_done_ = false;
   reply_time_ = server_.loop.get_time();
   timeout_timer_->start(sender_timeout_);
+  if (postgres::decode_witness_name(application_name_).term != 0) {
+    report_parameter(postgres::kIncarnationParameter, std::to_string(server_.incarnation.value));
+  }
   connection_->send_copy(encode_message('W', std::string(3, '\0')));
   send_wal();
 }
