@@ -14,6 +14,7 @@
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/promotion/demotion_operations.h"
 #include "postgres_control/promotion/demotion_plans.h"
+#include "postgres_control/promotion/owner_fill.h"
 #include "postgres_control/promotion/segment_fill.h"
 #include "postgres_control/promotion/timeline_plan.h"
 #include "postgres_control/promotion/wal_sample.h"
@@ -420,7 +421,7 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     const Member* primary = find_member(request_.database_sources, base.primary.name);
     if (request_.database_sources.empty() ||
         (has_witness && (!primary || request_.commit_lsn == request_.end_lsn))) {
-      return choose_witness(0);
+      return catch_up_from_witness();
     }
     const WalSource source =
         make_database_source(base, primary ? *primary : request_.database_sources.front());
@@ -436,15 +437,32 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     });
   }
 
+  CatchUpPosition get_catch_up_position() const {
+    return {context_.node, state_.end_lsn,
+            get_segment_start(state_.end_lsn, state_.metadata.segment_bytes)};
+  }
+
+  void catch_up_from_witness() {
+    const std::vector<Member> witnesses = list_witness_sources();
+    const std::string& owner = request_.base.witness.name;
+    if (!find_member(witnesses, owner) || witnesses.front().name == owner ||
+        request_.commit_lsn != request_.end_lsn || request_.is_forced || is_in_handover(state_)) {
+      return choose_witness(0);
+    }
+    fill_owner_log(context_.witnesses, request_, get_catch_up_position(), witnesses.front(),
+                   context_.timeout / 6, session_.guard(keep_alive([this](bool is_filled) {
+                     is_filled ? respond(false) : choose_witness(0);
+                   })));
+  }
+
   /// Takes the longest log that reaches back to the standby's. An added witness can start later.
   void choose_witness(size_t index) {
     const std::vector<Member> witnesses = list_witness_sources();
     const Member witness = witnesses.empty() ? request_.base.witness : witnesses[index];
-    const Lsn needed_lsn = get_segment_start(state_.end_lsn, state_.metadata.segment_bytes);
+    const CatchUpPosition position = get_catch_up_position();
     const Task on_chosen = [=, this] {
       if (!witnesses.empty()) {
-        start_segment_fill(context_.witnesses, request_,
-                           {context_.node, state_.end_lsn, needed_lsn}, witness, witnesses.front(),
+        start_segment_fill(context_.witnesses, request_, position, witness, witnesses.front(),
                            context_.timeout);
       }
       repoint_to_witness(request_.base, witness, [this] { respond(false); });
@@ -452,7 +470,7 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     if (index + 1 >= witnesses.size()) return on_chosen();
     auto on_status = [=, this](const Result<HostStatus>& host) {
       const bool has_log =
-          host && !host->streams.empty() && host->streams.front().start_lsn <= needed_lsn;
+          host && !host->streams.empty() && host->streams.front().start_lsn <= position.segment_lsn;
       has_log ? on_chosen() : choose_witness(index + 1);
     };
     context_.witnesses.get_host_status(witness, request_.base.stream, context_.timeout / 2,

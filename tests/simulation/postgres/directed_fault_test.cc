@@ -6,6 +6,7 @@
 #include "postgres_control/promotion/demotion_plans.h"
 #include "protocol/asynchronous_primary.h"
 #include "tests/simulation/postgres/deployment.h"
+#include "tests/simulation/postgres/session.h"
 
 namespace walwitness::simulation {
 namespace {
@@ -71,6 +72,45 @@ class DirectedFaultTest : public testing::TestWithParam<uint64_t> {
 TEST_P(DirectedFaultTest, PrimaryIsReplacedOnceTheAsynchronousMarkIsRemoved) {
   attach_stream();
   erase_node(primary_);
+  expect_commit();
+}
+
+TEST_P(DirectedFaultTest, CandidateGetsTheLastCommitsOfTheMirrorFromItsOwner) {
+  attach_stream();
+  wait_for_mirror();
+  const Term term = active_.term;
+  const std::string owner = active_.witness.name;
+  world_.get_fabric().partition(primary_.machine, deployment_.find_node(owner)->machine);
+  world_.run_for(200ms);
+  const uint64_t row = deployment_.oracle.get_confirmed_row();
+  erase_node(primary_);
+  ASSERT_TRUE(world_.run_until([&] { return active_.term > term; }));
+  PostgresNode& promoted = *deployment_.find_node(active_.primary.name);
+  EXPECT_EQ(postgres::parse_conninfo(promoted.files->settings["primary_conninfo"])["host"], owner);
+  EXPECT_GE(promoted.server->position.last_row, row);
+  expect_commit();
+}
+
+TEST_P(DirectedFaultTest, WitnessKeepsItsLoginUntilThePromotionHasEnded) {
+  attach_stream();
+  wait_for_mirror();
+  for (PostgresNode* node : deployment_.list_nodes(kDatabase))
+    node->behavior.promotion_latency = {1s, 1s};
+  const Term term = active_.term;
+  erase_node(primary_);
+  ASSERT_TRUE(world_.run_until([&] { return active_.term > term; }));
+  const Server& server = *deployment_.find_node(active_.primary.name)->server;
+  const auto is_witness = [&](const Session& session) {
+    return !session.is_closed() &&
+           postgres::decode_witness_name(session.get_application_name()).term == active_.term.value;
+  };
+  ASSERT_TRUE(world_.run_until([&] { return std::ranges::any_of(server.sessions, is_witness); }));
+  ASSERT_NE(server.recovery, nullptr);
+  EXPECT_TRUE(world_.run_until([&] {
+    const auto session = std::ranges::find_if(server.sessions, is_witness);
+    return session == server.sessions.end() || session->is_synchronous();
+  }));
+  EXPECT_TRUE(std::ranges::any_of(server.sessions, is_witness));
   expect_commit();
 }
 
