@@ -6,6 +6,9 @@ namespace walwitness::journal {
 namespace {
 
 constexpr double kMinBytesPerSecond = 32.0 * kMiB;
+/// Many slow streams append too little to earn a rate, but each standby reads up to a whole WAL
+/// segment when it connects. See journal/postgresql-fleet.md.
+constexpr double kMinBytesPerSecondPerConsumer = 2.0 * kMiB;
 constexpr double kInitialBytesPerSecond = 512.0 * kMiB;
 constexpr double kMaxBytesPerSecond = 16.0 * kGiB;
 /// Less background I/O, such as the scrub, does not disturb commits.
@@ -62,12 +65,13 @@ void BackgroundRate::adapt(Window window) {
       !window.was_throttled &&
       static_cast<double>(window.transferred_bytes) <= kMaxUndisturbedBytesPerSecond * seconds;
   // What remains at the lowest rate is not due to reads: the device has slowed during a catch-up.
-  if (is_undisturbed || bytes_per_second_ == kMinBytesPerSecond) {
+  if (is_undisturbed || is_at_minimum_) {
     update_median(undisturbed_median_ns_, std::min(median_ns, kMaxUndisturbedMedianNs),
                   objective_ns_);
   }
   if (is_undisturbed) {
     update_median(undisturbed_tail_ns_, tail_ns, objective_ns_);
+    is_at_minimum_ = false;
     // What an earlier catch-up learned does not apply to the next.
     bytes_per_second_ += (kInitialBytesPerSecond - bytes_per_second_) / kAveragingWindowCount;
     return;
@@ -90,7 +94,11 @@ void BackgroundRate::adapt(Window window) {
       std::max({get_factor(tail_load),
                 std::min(get_factor(median_load), kTargetCatchUpRatio * unit_ratio_factor),
                 std::min(get_factor(overload), kMinCatchUpRatio * unit_ratio_factor)});
-  bytes_per_second_ = std::clamp(bytes_per_second_, kMinBytesPerSecond, kMaxBytesPerSecond);
+  const double min_bytes_per_second =
+      std::clamp(kMinBytesPerSecondPerConsumer * static_cast<double>(window.waiting_consumer_count),
+                 kMinBytesPerSecond, kInitialBytesPerSecond);
+  is_at_minimum_ = bytes_per_second_ <= min_bytes_per_second;
+  bytes_per_second_ = std::clamp(bytes_per_second_, min_bytes_per_second, kMaxBytesPerSecond);
 }
 
 }  // namespace walwitness::journal

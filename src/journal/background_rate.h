@@ -26,6 +26,8 @@ class BackgroundRate {
     /// Sums over the readers: what each got, also from the cache, and what its log appended.
     uint64_t read_log_bytes = 0;
     uint64_t appended_log_bytes = 0;
+    /// The consumers that have a queued operation at the end.
+    size_t waiting_consumer_count = 0;
     /// An operation waited for the rate.
     bool was_throttled = false;
   };
@@ -40,6 +42,7 @@ class BackgroundRate {
  private:
   const double objective_ns_;
   double bytes_per_second_;
+  bool is_at_minimum_ = false;
   /// Medians over the windows without background I/O.
   double undisturbed_tail_ns_ = 0;
   double undisturbed_median_ns_ = 0;

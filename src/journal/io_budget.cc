@@ -178,6 +178,7 @@ void IoBudget::record_batch(Duration commit_latency) {
   window_.commit_latencies.push_back(commit_latency);
   if (now - window_time_ >= kWindow) {
     window_.duration = now - std::exchange(window_time_, now);
+    window_.waiting_consumer_count = queues_.size();
     rate_.adapt(std::exchange(window_, {}));
     std::erase_if(readers_,
                   [&](const auto& entry) { return now - entry.second.time > kReaderTimeout; });

@@ -18,20 +18,20 @@ class IoBudgetTest : public testing::Test {
   static constexpr uint64_t kReadBytes = 128 * kKiB;
   static constexpr Duration kBatchInterval = 500us;
 
-  void submit_read() {
-    budget_.record_reader(consumer_, priority_);
-    budget_.submit(consumer_, kReadBytes, kReadBytes, [this](Task on_finished) {
+  void submit_read(Consumer consumer) {
+    budget_.record_reader(consumer, priority_);
+    budget_.submit(consumer, kReadBytes, kReadBytes, [this, consumer](Task on_finished) {
       read_times_.push_back(world_.get_time());
-      world_.schedule(read_latency_, [this, on_finished] {
+      world_.schedule(read_latency_, [this, consumer, on_finished] {
         read_bytes_ += kReadBytes;
-        budget_.record_delivery(consumer_, kReadBytes);
+        budget_.record_delivery(consumer, kReadBytes);
         on_finished();
-        submit_read();
+        submit_read(consumer);
       });
     });
   }
   void start_reads() {
-    for (int index = 0; index < 32; ++index) submit_read();
+    for (int index = 0; index < 32; ++index) submit_read(consumer_);
   }
 
   /// Appends for 8 s. Returns the MB/s that were read in the second half.
@@ -166,6 +166,12 @@ TEST_F(IoBudgetTest, ReadsAtTheLowestRateBesideAnOverload) {
   undisturbed_latency_ = 100ms;
   EXPECT_LE(run_appends(500, 1ms), 35);
   EXPECT_TRUE(budget_.is_starving_readers());
+}
+
+TEST_F(IoBudgetTest, LowestRateGrowsWithTheNumberOfReaders) {
+  for (uint64_t index = 1; index <= 100; ++index) submit_read({LogId{index}});
+  undisturbed_latency_ = 100ms;
+  EXPECT_NEAR(run_appends(1, 1ms), 180, 30);
 }
 
 TEST_F(IoBudgetTest, CountsWhatALogAppendsForEachOfItsReaders) {
