@@ -143,7 +143,8 @@ class AdapterStream {
   /// slot's state is durable. A sealed witness accepts readers; a stale or retired one does not.
   virtual void open_reader(ReaderRequest request,
                            Callback<std::unique_ptr<StreamReader>> on_done) = 0;
-  /// Reads durable log, committed or not, as LogStore::read does.
+  /// Reads durable log, committed or not, as LogStore::read does. It is not paced, so it is only
+  /// for reads that commits wait for.
   virtual void read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) = 0;
 };
 

@@ -374,7 +374,9 @@ void WitnessChange::review_catch_up() {
         !snapshot_.find_error(witness.name) && (!answer || answer->role != WitnessRole::kStale);
     if (!status || !target_lsn_ || !status->is_primary_connected) continue;
     if (!has_contiguous_log(*status)) {
-      const uint64_t gap_bytes = status->start_lsn - *find_protected_lsn(*status);
+      // A backfill fills a gap from its start, so start_lsn moves only when it has finished.
+      const uint64_t gap_bytes =
+          status->start_lsn - *find_protected_lsn(*status) + status->missing_bytes;
       if (gap_bytes < gap_bytes_) progress_time_ = now_;
       gap_bytes_ = std::min(gap_bytes_, gap_bytes);
       continue;

@@ -345,6 +345,39 @@ TEST(WitnessDropTest, WaitsForTheLogOfASlotUnlessItMayBreakAndIsPastTheCap) {
   EXPECT_EQ(confirm_removal(Lsn{399}, /*require_replica=*/false), Step::kDrop);
 }
 
+/// Waits for 20 s for a mirror that backfills a gap. Returns true if the wait goes on.
+bool waits_for_backfill(uint64_t bytes_per_second) {
+  StreamRecord record{.active = make_base()};
+  record.claimed_term = record.active.term;
+  list_joining_witness(record, {"host-home-1", "host-home-1:1", kConfigured}, 1);
+  count_joining_witnesses(record);
+  StreamStatus status = make_stream_status(1000);
+  status.revision = record.active.revision;
+  status.is_primary_connected = true;
+  status.start_lsn = Lsn{500};
+  status.missing_bytes = 500;
+  status.slots = {{.slot = {"east", SlotState::kActive, Lsn{499}}}};
+
+  const ReconfigurationOptions options;
+  const ClusterState cluster;
+  WitnessChange change(options, cluster, record,
+                       {.unreachable_nodes = {"host-home-0"}, .removed_witness = "host-home-0"}, 5,
+                       {});
+  for (TimePoint now; now < TimePoint{} + 20s && !change.find_result(); now += 1s) {
+    StatusSnapshot snapshot;
+    snapshot.witnesses.emplace("host-home-1", std::optional(status));
+    change.handle_event(now, event::TimerExpired{});
+    change.handle_event(now, event::SnapshotChanged{snapshot, /*is_complete=*/true});
+    status.missing_bytes -= bytes_per_second;
+  }
+  return !change.find_result() && change.get_step() == Step::kCatchUp;
+}
+
+TEST(WitnessCatchUpTest, WaitsAsLongAsTheBackfillAdvances) {
+  EXPECT_TRUE(waits_for_backfill(/*bytes_per_second=*/10));
+  EXPECT_FALSE(waits_for_backfill(/*bytes_per_second=*/0));
+}
+
 /// host-home-1 loses its disk after its copy, while the edit that lists it is delayed.
 class DelayedJoinTest : public WitnessChangeTest {
  protected:

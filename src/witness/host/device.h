@@ -48,6 +48,8 @@ struct Device {
   std::atomic<uint64_t> reserved_bytes = 0;
   std::atomic<uint64_t> unused_reserved_bytes = 0;
   std::atomic<size_t> stream_count = 0;
+  /// The streams that have just begun to serve, and whose primary has not connected yet.
+  std::atomic<uint64_t> starting_stream_count = 0;
   std::atomic<size_t>& host_stream_count;
 };
 

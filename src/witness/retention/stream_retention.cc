@@ -29,7 +29,13 @@ StreamRetention::StreamRetention(StreamContext context, SlotTracker& slots,
                  archive_.skip_missing_log(lsn, error);
                },
            .is_awaited =
-               [this](const std::string& replica) { return slots_.is_awaited_source(replica); }}),
+               [this](const std::string& replica) { return slots_.is_awaited_source(replica); },
+           .is_replicated =
+               [this](Lsn lsn) {
+                 return std::ranges::any_of(slot_table_.slots, [&](const Slot& slot) {
+                   return slot.flush_lsn >= lsn && slots_.can_take_over(slot);
+                 });
+               }}),
       save_time_(context.shard.loop.get_time()) {}
 
 Lsn StreamRetention::get_cap_lsn() const {

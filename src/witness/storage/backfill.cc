@@ -5,6 +5,12 @@
 #include "base/logging.h"
 
 namespace walwitness {
+namespace {
+
+/// Bounds the lag that a deferral adds to the replicas.
+constexpr uint64_t kMaxDeferredBytes = 256 * kKiB;
+
+}  // namespace
 
 void Backfill::update() {
   StreamLog& log = context_.log;
@@ -26,12 +32,22 @@ void Backfill::update() {
       return;
     }
     stop();
+    if (should_defer(*gap)) return;
     gap->end_lsn = std::min(gap->end_lsn, limit_lsn);
     if (context_.shard.loop.get_time() >= retry_time_) start_fetch(*gap);
     return;
   }
   stop();
   last_error_.reset();
+}
+
+/// A PostgreSQL standby restarts at the start of its segment. After a failure of many streams,
+/// those copies would take CPU time and bandwidth from the streams whose commits still wait.
+bool Backfill::should_defer(LsnRange gap) const {
+  return context_.device.starting_stream_count > 0 &&
+         context_.shard.loop.get_time() < deferral_end_time_ &&
+         context_.get_commit_lsn() - gap.end_lsn < kMaxDeferredBytes &&
+         handlers_.is_replicated(gap.end_lsn);
 }
 
 void Backfill::stop() {

@@ -11,6 +11,9 @@ namespace walwitness {
 /// over the stream, skipped log and damaged ranges. Fills one gap at a time.
 class Backfill {
  public:
+  /// How long after the start of its service a stream defers a backfill, or makes others defer one.
+  static constexpr Duration kMaxDeferral = std::chrono::seconds(3);
+
   struct Handlers {
     /// Returns the positions from which the slots need the log, most urgent first.
     std::function<std::vector<Lsn>()> list_needed_lsns;
@@ -18,10 +21,14 @@ class Backfill {
     std::function<void(Lsn lsn, const Error& error)> on_unavailable;
     /// Returns false if a fetch that keeps failing should no longer wait for this replica.
     std::function<bool(const std::string& replica)> is_awaited;
+    /// Returns true if a replica that could take over has the log below `lsn`.
+    std::function<bool(Lsn lsn)> is_replicated;
   };
 
   Backfill(StreamContext context, Handlers handlers)
-      : context_(context), handlers_(std::move(handlers)) {}
+      : context_(context),
+        handlers_(std::move(handlers)),
+        deferral_end_time_(context.shard.loop.get_time() + kMaxDeferral) {}
 
   /// Starts, redirects or stops the fetch, according to the current gaps and space.
   void update();
@@ -33,12 +40,14 @@ class Backfill {
   bool is_stalled() const;
 
  private:
+  bool should_defer(LsnRange gap) const;
   void start_fetch(LsnRange gap);
   std::vector<std::unique_ptr<LogSource>> create_sources() const;
   void finish_fetch(LsnRange gap, const Status& status);
 
   StreamContext context_;
   Handlers handlers_;
+  const TimePoint deferral_end_time_;
   bool is_fetching_ = false;
   TimePoint retry_time_;
   std::optional<Error> last_error_;

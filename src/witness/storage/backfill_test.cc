@@ -59,6 +59,30 @@ TEST_F(BackfillTest, KeepsBackfilledLogAcrossRestart) {
   expect_whole_log(stream_, *open_reader(stream_, "west"));
 }
 
+TEST_F(BackfillTest, DefersReplicatedLogUntilThePrimariesOfNewTermsHaveConnected) {
+  TestStream& other_stream = add_stream("other", {"east"});
+  create_stream(other_stream, host_b_);
+  const uint64_t missing_bytes = stream_.get_end_lsn().value;
+  stream_.start_lsn = stream_.get_end_lsn();
+  move_stream(stream_, host_a_, host_b_);
+  const auto writer = open_writer(stream_);
+  world_.run_for(1s);
+  EXPECT_EQ(get_status(stream_, host_b_).missing_bytes, missing_bytes);
+  const auto other_writer = open_writer(other_stream);
+  world_.run_for(1s);
+  EXPECT_EQ(get_status(stream_, host_b_).missing_bytes, 0);
+}
+
+TEST_F(BackfillTest, DefersNothingOnceTheReplicasLag) {
+  TestStream& other_stream = add_stream("other", {"east"});
+  create_stream(other_stream, host_b_);
+  stream_.start_lsn = stream_.get_end_lsn();
+  move_stream(stream_, host_a_, host_b_);
+  commit_records(stream_, *open_writer(stream_), 300'000);
+  world_.run_for(1s);
+  EXPECT_EQ(get_status(stream_, host_b_).missing_bytes, 0);
+}
+
 TEST_F(BackfillTest, FallsBackToDatabaseNode) {
   world_.get_fabric().partition(host_a_.machine, host_b_.machine);
   move_stream(stream_, host_a_, host_b_);

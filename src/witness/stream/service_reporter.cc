@@ -116,9 +116,13 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
     status.acknowledge_delay = writer->get_acknowledge_delay();
   }
   if (writer) status.latency = writer->get_latency();
-  const Lsn needed_lsn = retention_.get_needed_lsn();
-  status.is_backfilling =
-      context_.log.find_gap({needed_lsn, context_.get_commit_lsn()}).has_value();
+  status.missing_bytes = 0;
+  LsnRange range{retention_.get_needed_lsn(), context_.get_commit_lsn()};
+  while (const std::optional<LsnRange> gap = context_.log.find_gap(range)) {
+    status.missing_bytes += gap->end_lsn - gap->begin_lsn;
+    range.begin_lsn = gap->end_lsn;
+  }
+  status.is_backfilling = status.missing_bytes > 0;
   status.archive = context_.metadata.archive;
   status.effective_cap_bytes = retention_.get_expected_cap(nullptr);
   status.host_cap_bytes = retention_.get_limits().host_cap_bytes;

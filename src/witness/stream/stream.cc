@@ -212,7 +212,7 @@ void Stream::set_primary_asynchronous(bool is_asynchronous) {
 }
 
 void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-  make_context().read_log(begin_lsn, max_bytes, ReadPriority::kBackground, std::move(on_done));
+  make_context().read_log(begin_lsn, max_bytes, ReadPriority::kForeground, std::move(on_done));
 }
 
 void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply,

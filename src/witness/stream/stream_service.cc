@@ -23,7 +23,8 @@ StreamService::StreamService(StreamContext context)
                                  return slots_.get_read_priority(reader,
                                                                  retention_.get_limits().cap_bytes);
                                }}),
-      tick_time_(context.shard.loop.get_time()) {
+      start_time_(context.shard.loop.get_time()),
+      tick_time_(start_time_) {
   context_.log.record_head_history();
   ++context_.device.stream_count;
   ++context_.device.host_stream_count;
@@ -128,6 +129,9 @@ bool StreamService::is_idle() const {
 }
 
 void StreamService::handle_tick(TimePoint now) {
+  if (acknowledger_.find_writer() || now - start_time_ >= Backfill::kMaxDeferral) {
+    starting_count_.set_value(0);
+  }
   if (const Lsn end_lsn = context_.log.get_end_lsn(); std::exchange(idle_lsn_, end_lsn) != end_lsn)
     idle_time_ = now;
   follower_.handle_tick(now);

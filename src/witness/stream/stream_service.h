@@ -51,6 +51,8 @@ class StreamService {
                              [this] { schedule_update(); }};
   SlotRequests slot_requests_{context_, slots_, retention_, forwarder_};
   ServiceReporter reporter_{context_, forwarder_, slots_, retention_, acknowledger_};
+  CounterShare starting_count_{context_.device.starting_stream_count, !context_.is_mirror()};
+  const TimePoint start_time_;
   bool is_update_scheduled_ = false;
   TimePoint tick_time_;
   /// The log has not grown, and no slot has lagged, since this time.
