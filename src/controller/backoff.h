@@ -25,6 +25,7 @@ class Backoff {
     delay_ = {};
     ready_time_ = {};
   }
+  Duration get_delay() const { return delay_; }
   bool is_ready(TimePoint now) const { return now >= ready_time_; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "base/units.h"
 #include "io/local_files.h"
 #include "operator/command.h"
 #include "postgres/module_protocol.h"
@@ -129,6 +130,10 @@ void NodeSupervisor::observe_and_repair() {
     backoff_.record_event(get_time());
     set_progress(
         status ? "" : fmt::format("{}; retrying after: {}", action.reason, status.error().message));
+    if (!status) {
+      log_info("node {}: the next repair can start in {}", request_.node,
+               format_duration(backoff_.get_delay()));
+    }
   } else if (progress_.empty()) {
     set_progress(action.reason + "; waiting before the next repair");
   }

@@ -1,8 +1,10 @@
 """Labs with an agent beside each node. No test repairs a node itself."""
 
+import fcntl
 import http.client
 import json
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -158,6 +160,34 @@ def test_only_copy_of_dropped_commits_is_kept(start_postgres):
     lab.kill_nodes(HOME_NODE)
     wait_for_progress(lab, HOME_NODE, "may hold the only copy")
     assert (lab.get_data_directory(HOME_NODE) / table_path).exists()
+
+
+def test_rejoin_of_an_operator_resets_the_backoff(start_postgres):
+    lab, _ = start_postgres("--agents")
+    data_directory = lab.get_data_directory(WEST_NODE)
+    path = data_directory / "postgresql.conf"
+    content = path.read_text()
+    path.write_text(content + "not a setting\n")
+    lab.kill_nodes(WEST_NODE)
+
+    def list_delays():
+        """Returns the delays that the agent has logged since it last saw a rejoin."""
+        text = lab.read_log(WEST_NODE).rpartition("an operator's rejoin is running")[2]
+        return re.findall(r"the next repair can start in (\S+)", text)
+
+    wait_until(lambda: "2s" in list_delays(), "the delay has doubled")
+    # A rejoin holds this lock.
+    work_directory = data_directory.with_name(data_directory.name + ".rejoin")
+    run_as_server_user("mkdir", "-p", work_directory)
+    descriptor = os.open(work_directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        wait_for_progress(lab, WEST_NODE, "an operator's rejoin is running")
+    finally:
+        os.close(descriptor)
+    assert wait_until(list_delays, "the next repair has failed")[0] == "1s"
+    path.write_text(content)
+    wait_for_roles(lab)
 
 
 def test_invalid_configuration_is_reported_and_replaces_no_data(start_postgres):

@@ -7,7 +7,7 @@ import time
 import psycopg
 import pytest
 
-from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import run_rejoin
 from standalone_postgres import POSTGRES_DIRECTORY, query_value
@@ -139,6 +139,32 @@ def test_failover_waits_for_a_standby_that_has_the_slot(start_postgres):
             time.sleep(0.5)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert "consumer" in lab.list_slots(EAST_NODE)
+
+
+@needs_slot_synchronization
+def test_copied_slot_follows_a_failover_that_precedes_its_first_check(start_postgres):
+    lab = start_slot_lab(start_postgres)
+    enable_synchronization(lab, WEST_NODE)
+    count_recent_inserts = COUNT_INSERTS.replace("consumer", "recent")
+    copy_query = "SELECT 1 FROM pg_replication_slots WHERE slot_name = 'recent' AND NOT temporary"
+
+    def has_copies():
+        lab.query(HOME_NODE, "SELECT pg_log_standby_snapshot()")
+        lab.query(HOME_NODE, count_recent_inserts)
+        return all(lab.query(name, copy_query) for name in (EAST_NODE, WEST_NODE))
+
+    lab.expected_dead_nodes.add(HOME_NODE)
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.query(HOME_NODE, CREATE_SLOT.replace("consumer", "recent").format(", failover => true"))
+        wait_until(has_copies, "both standbys have the slot")
+        lab.query(HOME_NODE, "INSERT INTO payment VALUES (1), (2)", options="")
+        lab.run_lab("pause", HOME_NODE)
+        for name in (EAST_NODE, WEST_NODE):
+            settings = (lab.get_data_directory(name) / "postgresql.auto.conf").read_text()
+            assert "consumer" in settings and "recent" not in settings
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    lab.commit_on_primary("INSERT INTO payment SELECT 3 EXCEPT TABLE payment")
+    assert lab.query(primary, count_recent_inserts) == [3]
 
 
 @needs_slot_synchronization
