@@ -62,7 +62,7 @@ class FailureDetector {
   /// Tells that the term began at start_time. Until its witness has heard it, a PostgreSQL primary
   /// then gets failure_timeout to answer. Each of the `other_term_count` new terms that load its
   /// machine adds half of that to every timeout of the setup: up to 15 times failure_timeout, or 3
-  /// times unless another node on that machine has just answered.
+  /// times unless a primary that is being set up on that machine has just answered.
   void mark_term_new(size_t other_term_count, bool is_machine_answering);
   Duration get_probe_timeout() const;
 

@@ -1,5 +1,7 @@
 #include "controller/detection/host_monitor.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "base/units.h"
 
@@ -32,7 +34,8 @@ void HostMonitor::handle_tick(const GetHostStatus& request) {
   if (is_down_) stability_backoff_.restart(now);
   state.is_unstable = !stability_backoff_.is_ready(now);
   // Half a tick of tolerance keeps timer jitter from skipping a whole tick.
-  const bool is_due = now - request_time_ >= times_.poll_interval - times_.tick_interval / 2;
+  const Duration interval = is_primary_about_to_fail_ ? times_.tick_interval : times_.poll_interval;
+  const bool is_due = now - request_time_ >= interval - times_.tick_interval / 2;
   if (state.node && !is_polling_ && is_due) send_poll(state.node->address, request);
 }
 
@@ -62,6 +65,11 @@ void HostMonitor::send_poll(const std::string& address, const GetHostStatus& req
 void HostMonitor::handle_response(TimePoint request_time, const Result<HostStatus>& status) {
   is_polling_ = false;
   has_poll_failed_ = !status;
+  is_primary_about_to_fail_ =
+      status && std::ranges::any_of(status->streams, [this](const StreamStatus& stream) {
+        return stream.primary_silence < times_.failure_timeout &&
+               stream.primary_silence + times_.poll_interval >= times_.failure_timeout;
+      });
   cluster_.record_host_status(host_, status);
   if (status) {
     response_time_ = context_.loop.get_time();

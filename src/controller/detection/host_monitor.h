@@ -35,6 +35,8 @@ class HostMonitor {
   TimePoint response_time_;
   bool is_polling_ = false;
   bool has_poll_failed_ = false;
+  /// A primary's silence can reach the failure timeout before the next regular poll.
+  bool is_primary_about_to_fail_ = false;
   bool is_down_ = false;
   /// Not ready while the host counts as unstable.
   Backoff stability_backoff_;

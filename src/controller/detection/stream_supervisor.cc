@@ -134,9 +134,11 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
   if (host == leading_witness_.name) detector_.record_report(request_time, status);
   if (status && status->is_primary_connected &&
       status->primary_silence < supervision_.times.failure_timeout) {
-    supervision_.term_starts.record_answer(stream.record.active.primary, request_time);
-    if (status->term == stream.record.active.term && host == leading_witness_.name)
+    supervision_.term_starts.record_answer(stream.record.active, request_time);
+    if (status->term == stream.record.active.term && host == leading_witness_.name) {
+      supervision_.term_starts.record_setup_end(stream.record.active.stream);
       other_term_count_.reset();
+    }
   }
   asynchrony_tracker_.record_report(stream.record.active, host, status);
   if (reconfiguration_ || request_time < record_time_) return;
@@ -375,13 +377,13 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
   if (!probe_permit_) return;
   NodeClient& nodes = supervision_.context.nodes;
   const Duration timeout = detector_.get_probe_timeout();
-  auto on_status = [this, request_time = get_time(), primary = active.primary,
+  auto on_status = [this, request_time = get_time(), active,
                     track_result = asynchrony_tracker_.begin_probe(active)](
                        const Result<DatabaseStatus>& status) {
     probe_permit_.reset();
     if (status) {
       track_result(*status);
-      supervision_.term_starts.record_answer(primary, get_time());
+      supervision_.term_starts.record_answer(active, get_time());
     }
     detector_.record_probe(request_time, status);
     request_review_();

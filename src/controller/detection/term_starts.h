@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "controller/reconfiguration/status_snapshot.h"
 #include "protocol/colocation.h"
@@ -15,6 +16,7 @@ class TermStarts {
   explicit TermStarts(Duration duration) : duration_(duration) {}
 
   void record_start(const Configuration& active, TimePoint now) {
+    unheard_streams_.insert(active.stream);
     for (const Member& node : list_database_nodes(active)) {
       Starts& starts = get_machine(node).starts;
       starts[active.stream] = now;
@@ -29,9 +31,14 @@ class TermStarts {
     return starts.size() - starts.count(active.stream);
   }
 
-  /// Records that `node` has answered the controller or its witness.
-  void record_answer(const Member& node, TimePoint now) { get_machine(node).answer_time = now; }
-  /// Returns true if a node on the machine of `node` has answered within the duration.
+  /// Records that the primary has answered the controller or its witness. After its term's set-up,
+  /// it no longer loads its machine, so its answers do not excuse the silence of another primary.
+  void record_answer(const Configuration& active, TimePoint now) {
+    if (unheard_streams_.contains(active.stream)) get_machine(active.primary).answer_time = now;
+  }
+  void record_setup_end(const std::string& stream) { unheard_streams_.erase(stream); }
+  /// Returns true if a primary in its set-up has answered on the machine of `node` within the
+  /// duration.
   bool is_machine_answering(const Member& node, TimePoint now) {
     return now - get_machine(node).answer_time < duration_;
   }
@@ -53,6 +60,8 @@ class TermStarts {
   }
 
   Duration duration_;
+  /// Those whose witness has not heard the primary in its new term.
+  std::set<std::string> unheard_streams_;
   /// All loopback addresses have one entry.
   std::map<std::string, Machine> machines_;
 };
