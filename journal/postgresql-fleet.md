@@ -318,3 +318,27 @@ connections per node and minute, and two standbys' machines 1.8 and 1.9. The 10 
 4. **Two witnesses after the loss of 400.** With three remote log hosts per zone, 184 additions of a second witness did not catch up within 11 s, and the last succeeded after 90 s.
    47 rewound nodes had not opened 80 s after their return, and all had 2 minutes later. One that was examined streamed from its witness without advancing, after a request to a log host had timed out. The cause is not known.
 5. **`synchronize` with two witnesses** still repoints the standby to the longer mirror.
+
+## The third run of 400
+
+### What the second run's logs showed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| After a log host's loss, the last streams committed 0.7 to 1 s after their notification | The witness asked for its slot while the controller was creating it, and answered the error with a new login. A third login then read the incarnation. On a machine with 52% steal, each took about 0.35 s | The witness repeats `START_REPLICATION` on its connection, which it also keeps through a promotion. The module reports the incarnation there. The five commands before it are pipelined |
+| The standbys' disks wrote 240 to 290 MB/s during the promotions | Each other standby rewrites its segment on the old timeline, and again on the new one, as soon as the new witness has backfilled it | That backfill waits up to 3 s while streams of the same disk await their primaries, unless its stream has committed 256 KiB |
+| With two witnesses, a tenth of the candidates had "1.5KiB left to copy" for up to 4 s | The mirror had one commit more. The candidate was repointed to it, and restarted at its segment's start | The sealed owner copies that commit, and the candidate keeps its connection |
+| Second witnesses and rewound nodes stalled for 80 to 90 s | Each remote log host had 133 streams, and each had up to three readers of a segment's prefix. The hosts were 55 to 65% busy and sent 17 to 22 MB/s for a minute, which fits the pacing's minimum of 32 MiB/s, less its overhead per read. A stream of 15 kB/s earns no more. The hosts' own rate was not recorded | The minimum is 2 MiB/s per waiting reader. The comparison of the stored log with the primary's, for which commits wait, is no longer paced |
+| 184 additions were abandoned after 11 s, and began again on another host | A backfill fills a gap from its start, so the `start_lsn` by which the controller judged its progress moved only at the end | The status has the missing bytes |
+| A primary that froze amid 30 new terms was replaced after up to 16 s | Any primary's answer on its machine extended the allowance | Only that of a primary whose witness has not heard it yet does, for 4 s |
+
+A log host is also polled at each tick instead of every second one while a primary's silence is about to reach the failure timeout. A machine starts further repairs below 16 reconfigurations instead of 32, so
+that additions of second witnesses wait for its promotions.
+
+Rejected without a run: the incarnation's login in parallel with the first. A change of address between the two would let the check reach the former server. A standby that starts at its replay position would remove the prefix
+altogether, but [changes the rules](wal-compression.md#the-segments-prefix) for standbys that are ahead or have diverged.
+
+### Question
+
+Do 400 clusters now meet the targets for a log host's loss, for 40 primaries and for all 400, with one and with two witnesses, in three runs each? Do the second witnesses return in seconds? What do `attach` and `evacuate` take, and does the
+drill still lose nothing but the site's last commits? Steal time and the promotions' load on 20 database machines exist only on separate machines, so these are the 44 of the first run.

@@ -27,6 +27,10 @@ ACTIONS: dict[str, tuple[Callable[..., None], dict[str, object]]] = {
     "signal": (services.signal_services, {"signal_name": str, "only": ""}),
     "attach": (operations.attach_streams, {"label": str, "concurrency": 64, "witnesses": 1}),
     "promote": (operations.promote_streams, {"label": str, "concurrency": 64, "to_zone": str}),
+    "set-witnesses": (
+        operations.set_witness_counts,
+        {"label": str, "concurrency": 32, "witnesses": int},
+    ),
     "evacuate": (operations.evacuate_streams, {"label": str, "flags": str}),
     "discard-lost-commits": (services.discard_lost_commits, {}),
     "wait": (operations.wait_until_healthy, {"timeout_seconds": 60.0}),

@@ -91,6 +91,15 @@ def promote_streams(machine: Machine, label: str, concurrency: int, to_zone: str
     run_commands(machine, label, commands, concurrency)
 
 
+def set_witness_counts(machine: Machine, label: str, concurrency: int, witnesses: int) -> None:
+    """Runs 'walwitness stream set --witnesses' for every stream."""
+    commands = {
+        index: ["stream", "set", format_stream_name(index), f"--witnesses={witnesses}"]
+        for index in range(machine.topology.stream_count)
+    }
+    run_commands(machine, label, commands, concurrency)
+
+
 def evacuate_streams(machine: Machine, label: str, flags: str) -> None:
     """Runs 'walwitness evacuate' once with --flags, and records each stream's lines."""
     command = ["walwitness", "evacuate", "--log-level=debug", *flags.split()]
@@ -128,6 +137,9 @@ def read_streams() -> tuple[list[JsonObject], JsonObject]:
     for stream in status.get("streams", []):
         counts.update([stream["state"], "primary_" + stream["primary"].split("-")[1]])
         counts["protected"] += stream["is_protected"]
+        states = [witness["state"] for witness in stream["witnesses"]]
+        counts["with_all_witnesses"] += states == ["counted"] * stream["witness_count"]
+        counts["with_promotable"] += any(replica["is_promotable"] for replica in stream["replicas"])
         counts["term_sum"] += stream["term"]
         counts["connected"] += sum(replica["is_connected"] for replica in stream["replicas"])
         counts["promotable"] += sum(replica["is_promotable"] for replica in stream["replicas"])
@@ -137,11 +149,12 @@ def read_streams() -> tuple[list[JsonObject], JsonObject]:
 
 
 def wait_until_healthy(machine: Machine, timeout_seconds: float) -> None:
-    """Waits until every stream is protected, and both of its standbys are promotable."""
+    """Waits until every stream is protected, and has its witnesses and two promotable standbys."""
     start_time, stream_count = time.time(), machine.topology.stream_count
     while True:
         streams, summary = read_streams()
-        is_healthy = summary.get("protected") == stream_count == summary.get("promotable", 0) / 2
+        counts = {summary.get("protected"), summary.get("with_all_witnesses")}
+        is_healthy = counts == {stream_count} and summary["promotable"] == 2 * stream_count
         if is_healthy or time.time() - start_time > timeout_seconds:
             break
         time.sleep(1)
@@ -161,11 +174,14 @@ def wait_until_healthy(machine: Machine, timeout_seconds: float) -> None:
 
 def record_status(machine: Machine, seconds: float) -> None:
     """Appends a summary of the status to status.log every 2 s, and prints the worst one."""
-    end_time, protected_counts = time.time() + seconds, []
+    end_time, summaries = time.time() + seconds, []
     while time.time() < end_time:
-        _, summary = read_streams()
-        protected_counts.append(summary.get("protected", 0))
+        streams, summary = read_streams()
+        summaries.append(summary)
+        unprotected = [stream for stream in streams if not stream["is_protected"]]
+        summary["reasons"] = {s["name"]: s["unprotected_reason"] for s in unprotected[:3]}
         with open(machine.log_directory / "status.log", "a") as file:
             file.write(json.dumps(summary) + "\n")
         time.sleep(max(0.2, summary["time"] + 2 - time.time()))
-    print("protected streams:", format_quantiles(protected_counts, (0, 0.5, 1)))
+    for name in ("protected", "with_promotable"):
+        print(f"{name}:", format_quantiles((s.get(name, 0) for s in summaries), (0, 0.5, 1)))

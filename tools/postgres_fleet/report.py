@@ -7,7 +7,7 @@ import re
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -89,6 +89,38 @@ def parse_reconfigurations(lines: list[Line]) -> Reconfigurations:
     return result
 
 
+def read_samples(period: Period, address: str) -> list[dict[str, Any]]:
+    path = period.result_directory / address / "logs/monitor.log"
+    samples = read_json_lines(path) if path.exists() else []
+    return [s for s in samples if period.start_time <= s["time"] <= period.end_time]
+
+
+def compute_rates(samples: list[dict[str, Any]]) -> dict[str, float]:
+    """Returns the growth of each counter per second, or nothing for fewer than two samples."""
+    if len(samples) < 2:
+        return {}
+    first, last = samples[0], samples[-1]
+    seconds = last["time"] - first["time"]
+    return {name: (v - first["counters"][name]) / seconds for name, v in last["counters"].items()}
+
+
+def report_tail_machines(period: Period, tail: list[list[Line]]) -> None:
+    """Prints the machines of the primaries and log hosts that the lines of `tail` activated."""
+    topology = period.topology
+    counts: Counter[str] = Counter()
+    for lines in tail:
+        text = " ".join(text for _, text in lines if "activated term" in text)
+        pattern = r"primary=s(\d+)-(\w+) log_host=host-(\w+)-(\d+)"
+        for index, zone, host_zone, rank in re.findall(pattern, text)[:1]:
+            counts[topology.get_database_address(int(index), zone)] += 1
+            counts[topology.list_services("log_host", host_zone)[int(rank)].address] += 1
+    roles = {service.address: service.role for service in topology.services}
+    for address, count in counts.most_common(4):
+        rates = compute_rates(read_samples(period, address))
+        shares = (f"{name}={value:.0f}" for name, value in rates.items() if "percent" in name)
+        print(f"{count} of the last {len(tail)} on {roles[address]} {address}:", *shares)
+
+
 def report_event(period: Period) -> None:
     """Prints when the reconfigured streams finished each phase, counted from START_TIME."""
     lines, origin = read_stream_lines(period), period.start_time
@@ -97,6 +129,12 @@ def report_event(period: Period) -> None:
     for phase in PHASES:
         times = (e.phase_times[phase] for e in streams.values() if phase in e.phase_times)
         print(f"{phase:13}", format_quantiles(value - origin for value in times))
+    connect_times: dict[int, float] = {}
+    for line_time, text in sorted(period.read_log_lines("log_host")):
+        match = re.search(r"stream s(\d+): receiving from primary", text)
+        if match and int(match[1]) in streams:
+            connect_times.setdefault(int(match[1]), line_time - origin)
+    print("connect      ", format_quantiles(connect_times.values()))
     pauses: list[tuple[int, float, float, bool]] = [
         pause
         for path in period.result_directory.glob("*/logs/*.load.json")
@@ -115,7 +153,11 @@ def report_event(period: Period) -> None:
         durations = (e.step_durations[step] for e in streams.values() if step in e.step_durations)
         print(f"duration of {step:12}", format_quantiles(durations))
     print("streams by causes:", dict(Counter(", ".join(e.outcomes) for e in streams.values())))
-    for index, _, end_time, _ in sorted(longest.values(), key=lambda pause: -pause[2])[:3]:
+    latest = sorted(longest.values(), key=lambda pause: -pause[2])
+    if latest:
+        tail = [lines[pause[0]] for pause in latest[: len(latest) // 10 + 1]]
+        report_tail_machines(replace(period, end_time=latest[0][2]), tail)
+    for index, _, end_time, _ in latest[:3]:
         print(f"stream {index} commits again at {end_time - origin:.2f}")
         for line_time, text in lines[index][:10]:
             print(f"  {line_time - origin:.2f} {text[:300]}")
@@ -126,15 +168,13 @@ def report_machines(period: Period) -> None:
     rates: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     cores: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
     for service in period.topology.services:
-        path = period.result_directory / service.address / "logs/monitor.log"
-        samples = read_json_lines(path) if path.exists() else []
-        samples = [s for s in samples if period.start_time <= s["time"] <= period.end_time]
+        samples = read_samples(period, service.address)
         if len(samples) < 2:
             continue
         first, last, group = samples[0], samples[-1], f"{service.role}@{service.zone}"
         seconds = last["time"] - first["time"]
-        for name, value in last["counters"].items():
-            rates[group][name].append((value - first["counters"][name]) / seconds)
+        for name, rate in compute_rates(samples).items():
+            rates[group][name].append(rate)
         for name, ticks in last["ticks"].items():
             cores[group][name] += (ticks - first["ticks"].get(name, 0)) / 100 / seconds
     for group, counters in rates.items():
