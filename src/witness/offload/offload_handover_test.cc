@@ -19,7 +19,8 @@ class OffloadHandoverTest : public OffloadTest {
         {{"east", SlotState::kActive, east_lsn}, {"west", SlotState::kActive, {}}});
     request.commit_lsn = request.end_lsn;
     request.witness_sources.clear();
-    if ((request.verified_lsn = verified_lsn)) {
+    request.verified_lsn = verified_lsn;
+    if (verified_lsn) {
       Configuration next = stream_.configuration;
       next.term = request.term;
       next.history.push_back({request.term, request.end_lsn});
