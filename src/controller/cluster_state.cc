@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "controller/cluster_keys.h"
 #include "protocol/colocation.h"
 #include "protocol/database_traits.h"
 
@@ -28,6 +29,11 @@ Result<StoredStream> decode_stream_entry(const RegistryEntry& entry) {
   ASSIGN_OR_RETURN(StreamRecord record, decode_entry<StreamRecord>(entry));
   RETURN_IF_ERROR(verify_key(entry, kStreamKeyPrefix + record.active.stream));
   return StoredStream{std::move(record), entry.revision};
+}
+
+std::vector<std::string> list_cluster_key_prefixes() {
+  return {kRecoveryKey,         kRollbackKey,   kDrainKeyPrefix,  kClusterKey,      kLeaderKey,
+          kControllerKeyPrefix, kNodeKeyPrefix, kStreamKeyPrefix, kOffloadKeyPrefix};
 }
 
 Status ClusterState::apply_entry(const RegistryEntry& entry) {

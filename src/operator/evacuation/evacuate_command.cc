@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "controller/cluster_keys.h"
 #include "controller/scheduler.h"
 #include "operator/commands.h"
 #include "operator/evacuation/evacuation_plan.h"
@@ -80,7 +81,7 @@ class EvacuateCommand final : public Command {
   void run() override {
     survey_.reset();
     cluster_ = {};
-    read_cluster(cluster_, {kRootKeyPrefix}, [this](Status status) {
+    read_cluster(cluster_, list_cluster_key_prefixes(), [this](Status status) {
       if (status) status = cluster_.check_no_rollback();
       if (status) status = start_survey();
       if (status) return;
