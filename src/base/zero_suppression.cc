@@ -38,7 +38,6 @@ constexpr std::array<uint64_t, 256> create_shuffle_controls(bool is_packing) {
 }
 constexpr std::array kPackControls = create_shuffle_controls(true);
 constexpr std::array kUnpackControls = create_shuffle_controls(false);
-constexpr uint64_t kUpperHalfSelector = 0x0808080808080808;
 
 [[gnu::target("avx512bw,avx512vbmi2")]] Progress pack_512_bit_vectors(std::string_view plain,
                                                                       char* bitmap, char* nonzero) {
@@ -53,35 +52,40 @@ constexpr uint64_t kUpperHalfSelector = 0x0808080808080808;
   return progress;
 }
 
-[[gnu::target("sse4.2")]] Progress pack_128_bit_vectors(std::string_view plain, char* bitmap,
-                                                        char* nonzero, Progress progress) {
-  for (; progress.plain_bytes + 16 <= plain.size(); progress.plain_bytes += 16) {
-    const __m128i bytes =
-        _mm_loadu_si128(reinterpret_cast<const __m128i*>(plain.data() + progress.plain_bytes));
-    const uint32_t bits = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_setzero_si128())) ^ 0xffffU;
-    const __m128i packed = _mm_shuffle_epi8(
-        bytes, _mm_set_epi64x(static_cast<int64_t>(kPackControls[bits >> 8U] | kUpperHalfSelector),
-                              static_cast<int64_t>(kPackControls[bits & 0xffU])));
-    std::memcpy(bitmap + progress.plain_bytes / 8, &bits, sizeof(uint16_t));
-    char* target = nonzero + progress.nonzero_bytes;
-    _mm_storeu_si64(target, packed);
-    _mm_storeu_si64(target + std::popcount(bits & 0xffU), _mm_unpackhi_epi64(packed, packed));
-    progress.nonzero_bytes += std::popcount(bits);
+[[gnu::target("avx2")]] Progress pack_256_bit_vectors(std::string_view plain, char* bitmap,
+                                                      char* nonzero, Progress progress) {
+  for (; progress.plain_bytes + 32 <= plain.size(); progress.plain_bytes += 32) {
+    const char* const source = plain.data() + progress.plain_bytes;
+    const __m256i bytes = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(source));
+    const uint32_t bits = ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(bytes, _mm256_setzero_si256()));
+    std::memcpy(bitmap + progress.plain_bytes / 8, &bits, sizeof bits);
+#pragma GCC unroll 4
+    for (unsigned offset = 0; offset < 32; offset += 8) {
+      const uint32_t word_bits = bits >> offset & 0xffU;
+      _mm_storeu_si64(nonzero + progress.nonzero_bytes,
+                      _mm_shuffle_epi8(_mm_loadu_si64(source + offset),
+                                       _mm_loadu_si64(&kPackControls[word_bits])));
+      progress.nonzero_bytes += std::popcount(word_bits);
+    }
   }
   return progress;
 }
 
+/// Checks the bounds once per kStepBytes.
+template <size_t kStepBytes>
 [[gnu::target("sse4.2")]] Progress unpack_vectors(const char* bitmap, std::string_view nonzero,
-                                                  std::span<char> plain) {
-  Progress progress;
-  for (; progress.plain_bytes + 8 <= plain.size() && progress.nonzero_bytes + 8 <= nonzero.size();
-       progress.plain_bytes += 8) {
-    const uint32_t bits = static_cast<uint8_t>(bitmap[progress.plain_bytes / 8]);
-    const __m128i word =
-        _mm_shuffle_epi8(_mm_loadu_si64(nonzero.data() + progress.nonzero_bytes),
-                         _mm_cvtsi64_si128(static_cast<int64_t>(kUnpackControls[bits])));
-    _mm_storeu_si64(plain.data() + progress.plain_bytes, word);
-    progress.nonzero_bytes += std::popcount(bits);
+                                                  std::span<char> plain, Progress progress) {
+  for (; progress.plain_bytes + kStepBytes <= plain.size() &&
+         progress.nonzero_bytes + kStepBytes <= nonzero.size();
+       progress.plain_bytes += kStepBytes) {
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kStepBytes / 8; ++index) {
+      const uint32_t bits = static_cast<uint8_t>(bitmap[progress.plain_bytes / 8 + index]);
+      _mm_storeu_si64(plain.data() + progress.plain_bytes + 8 * index,
+                      _mm_shuffle_epi8(_mm_loadu_si64(nonzero.data() + progress.nonzero_bytes),
+                                       _mm_loadu_si64(&kUnpackControls[bits])));
+      progress.nonzero_bytes += std::popcount(bits);
+    }
   }
   return progress;
 }
@@ -95,8 +99,8 @@ size_t suppress_zeros(std::string_view plain, char* target) {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx512vbmi2"))
     progress = pack_512_bit_vectors(plain, target, nonzero);
-  if (__builtin_cpu_supports("sse4.2"))
-    progress = pack_128_bit_vectors(plain, target, nonzero, progress);
+  if (__builtin_cpu_supports("avx2"))
+    progress = pack_256_bit_vectors(plain, target, nonzero, progress);
 #endif
   for (; progress.plain_bytes < plain.size(); progress.plain_bytes += 8) {
     unsigned bits = 0;
@@ -118,7 +122,10 @@ bool restore_zeros(std::string_view encoded, std::span<char> plain) {
   nonzero.remove_prefix(get_bitmap_bytes(plain.size()));
   Progress progress;
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("sse4.2")) progress = unpack_vectors(encoded.data(), nonzero, plain);
+  if (__builtin_cpu_supports("sse4.2")) {
+    progress = unpack_vectors<64>(encoded.data(), nonzero, plain, progress);
+    progress = unpack_vectors<8>(encoded.data(), nonzero, plain, progress);
+  }
 #endif
   for (size_t index = progress.plain_bytes; index < plain.size(); ++index) {
     const bool is_nonzero = (static_cast<uint8_t>(encoded[index / 8]) >> index % 8 & 1) != 0;

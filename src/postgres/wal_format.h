@@ -48,9 +48,9 @@ struct WalRecordHeader {
 };
 
 /// Returns the checksum of the record whose WalRecordHeader is at `header`.
-inline uint32_t finish_checksum(const char* header, uint32_t body_checksum) {
-  return compute_checksum({header, offsetof(WalRecordHeader, checksum)}, body_checksum);
-}
+uint32_t finish_checksum(const char* header, uint32_t body_checksum);
+/// `record` begins with its WalRecordHeader, and has no page header or padding.
+uint32_t compute_record_checksum(std::string_view record);
 
 constexpr uint64_t align_record_size(uint64_t byte_count) {
   return (byte_count + kRecordAlignment - 1) & ~(kRecordAlignment - 1);

@@ -113,9 +113,7 @@ bool WalScanner::scan_whole_records(std::string_view& data) {
         header.previous_record_lsn != previous_lsn || header.is_segment_switch()) {
       break;
     }
-    const uint32_t body_checksum = compute_checksum(
-        {rest.data() + kRecordHeaderBytes, header.record_bytes - kRecordHeaderBytes});
-    if (finish_checksum(rest.data(), body_checksum) != header.checksum) break;
+    if (compute_record_checksum({rest.data(), header.record_bytes}) != header.checksum) break;
     previous_lsn = std::exchange(lsn, lsn + aligned_bytes);
     rest.remove_prefix(aligned_bytes);
   }
