@@ -67,6 +67,32 @@ TEST_F(CompressionTest, ReportsTheWholeRangeOfADamagedPayload) {
   EXPECT_EQ(verification->damaged_ranges, expected_ranges);
 }
 
+TEST_F(CompressionTest, StoresSimilarRecordsAsDeltasAndRestoresAnyRangeOfThem) {
+  start();
+  append_durably(kLogId, 8);
+  // No byte after a record's length is 0, so only the deltas can shrink it.
+  std::string records;
+  for (char index = 1; index <= 100; ++index) {
+    records += std::string("\x50\0\0\0", 4) + index + std::string(75, 'x');
+  }
+  const Lsn end_lsn{8 + records.size()};
+  const uint64_t earlier_bytes = journal->get_statistics().batch_bytes.get_sum();
+  get_log(kLogId).append(Bytes(records), {end_lsn, Lsn{8}});
+  ASSERT_TRUE(flush(kLogId));
+  EXPECT_EQ(journal->get_statistics().batch_bytes.get_sum() - earlier_bytes, kBlockBytes);
+  for (const bool is_recovered : {false, true}) {
+    if (is_recovered) {
+      lose_power();
+      start();
+    }
+    for (const size_t offset : {0, 4321}) {
+      const auto data = read(kLogId, Lsn{8 + offset}, end_lsn);
+      ASSERT_TRUE(data);
+      EXPECT_TRUE(*data == records.substr(offset)) << "offset=" << offset;
+    }
+  }
+}
+
 TEST(CompressedExtentTest, SplitsAnExtentBeforeItsSizeOverflows) {
   Catalog catalog;
   Entry entry{.log_id = LogId{1}, .payload_bytes = kMaxPayloadBytes};

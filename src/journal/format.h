@@ -75,7 +75,9 @@ struct Entry {
   EntryType type = EntryType::kAppend;
   uint16_t flags : 1 = 0;
   /// If not 0, the payload is stored as the result of suppress_zeros, padded to this many words.
-  uint16_t compressed_word_count : 15 = 0;
+  uint16_t compressed_word_count : 14 = 0;
+  /// encode_record_deltas has preceded suppress_zeros.
+  uint16_t has_record_deltas : 1 = 0;
 
   uint32_t get_compressed_bytes() const { return compressed_word_count * kWordBytes; }
   uint32_t get_stored_bytes() const {
@@ -125,7 +127,8 @@ struct IndexEntry {
   uint32_t size = 0;
   uint32_t checksum = 0;
   /// 0 if the payload is not compressed.
-  uint32_t compressed_bytes = 0;
+  uint32_t compressed_bytes : 31 = 0;
+  uint32_t has_record_deltas : 1 = 0;
 
   Lsn get_end_lsn() const { return lsn + size; }
   uint32_t get_stored_bytes() const { return compressed_bytes > 0 ? compressed_bytes : size; }

@@ -29,6 +29,7 @@ Bytes generate_batch(FuzzedDataProvider& input, BatchHeader header) {
              input.ConsumeBool()};
     if (payload.size() % Entry::kWordBytes == 0 && input.ConsumeBool()) {
       entry.compressed_word_count = payload.size() / Entry::kWordBytes;
+      entry.has_record_deltas = input.ConsumeBool();
       entry.payload_bytes = input.ConsumeIntegralInRange<uint32_t>(0, 8 * payload.size());
     }
   }

@@ -12,6 +12,7 @@ class PayloadEncoder {
   std::string_view encode_payload(Entry& entry, std::string_view payload);
 
  private:
+  std::string deltas_;
   std::string buffer_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/record_delta.h"
 #include "base/zero_suppression.h"
 #include "journal/part_joiner.h"
 
@@ -12,8 +13,14 @@ namespace {
 /// Copies or decompresses the payload of `entry` to `target`. Returns false if it is damaged.
 bool decode_payload(const IndexEntry& entry, std::string_view stored, char* target) {
   if (compute_checksum(stored) != entry.checksum) return false;
-  if (entry.compressed_bytes > 0) return restore_zeros(stored, {target, entry.size});
-  stored.copy(target, stored.size());
+  if (entry.compressed_bytes == 0) {
+    stored.copy(target, stored.size());
+    return true;
+  }
+  if (!entry.has_record_deltas) return restore_zeros(stored, {target, entry.size});
+  const Buffer deltas(entry.size);
+  if (!restore_zeros(stored, {deltas.data(), entry.size})) return false;
+  decode_record_deltas(entry.lsn.value, {deltas.data(), entry.size}, target);
   return true;
 }
 

@@ -26,7 +26,7 @@ void SegmentIndex::add_entry(const IndexEntry& entry) {
 
 void SegmentIndex::add_entry(const Entry& entry, uint32_t payload_offset) {
   add_entry({entry.log_id, entry.lsn, payload_offset, entry.payload_bytes, entry.payload_checksum,
-             entry.get_compressed_bytes()});
+             entry.get_compressed_bytes(), entry.has_record_deltas});
 }
 
 uint64_t SegmentIndex::get_log_bytes(LogId log_id) const {

@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/record_delta.h"
 #include "base/zero_suppression.h"
 
 namespace walwitness::postgres {
@@ -25,7 +26,8 @@ inline constexpr char kZstdWalDataType = 'z';
 /// The next blocks of a zstd frame that spans all such messages of the connection.
 inline constexpr char kZstdStreamWalDataType = 's';
 inline constexpr int kStreamWindowLog = 14;
-/// The size of the WAL, and an LZ4 block with the result of suppress_zeros.
+/// The size of the WAL, and an LZ4 block with the result of encode_record_deltas and
+/// suppress_zeros.
 inline constexpr char kLz4WalDataType = 'l';
 /// The type, the start LSN, the server's end LSN and the time.
 inline constexpr size_t kWalDataHeaderBytes = 25;
@@ -92,8 +94,9 @@ class WalDecompressor {
     const char type = body[0];
     std::memcpy(output_, body.data(), kWalDataHeaderBytes);
     output_[0] = kWalDataType;
+    const uint64_t begin_lsn = read_body_integer(body, 1, sizeof(uint64_t));
     body.remove_prefix(kWalDataHeaderBytes);
-    DecompressionResult result = type == kLz4WalDataType    ? decompress_lz4(body)
+    DecompressionResult result = type == kLz4WalDataType    ? decompress_lz4(begin_lsn, body)
                                  : type == kZstdWalDataType ? decompress_frame(body, frame_context)
                                                             : continue_stream(body, stream_context);
     result.size += kWalDataHeaderBytes;
@@ -126,7 +129,7 @@ class WalDecompressor {
     return {output.pos};
   }
 
-  DecompressionResult decompress_lz4(std::string_view content) {
+  DecompressionResult decompress_lz4(uint64_t begin_lsn, std::string_view content) {
     if (content.size() <= sizeof(uint32_t)) return {.error = "The message has no LZ4 block"};
     const size_t wal_bytes = read_body_integer(content, 0, sizeof(uint32_t));
     content.remove_prefix(sizeof(uint32_t));
@@ -137,13 +140,15 @@ class WalDecompressor {
         content.data(), suppressed_wal_, static_cast<int>(content.size()), sizeof suppressed_wal_);
     if (suppressed_bytes < 0) return {.error = "The LZ4 block is invalid"};
     if (!restore_zeros({suppressed_wal_, static_cast<size_t>(suppressed_bytes)},
-                       {get_wal(), wal_bytes})) {
+                       {deltas_, wal_bytes})) {
       return {.error = "The LZ4 block holds less WAL than the message states"};
     }
+    decode_record_deltas(begin_lsn, {deltas_, wal_bytes}, get_wal());
     return {wal_bytes};
   }
 
   char output_[kMaxDecompressedBodyBytes]{};
+  char deltas_[kMaxCompressedWalBytes]{};
   char suppressed_wal_[get_bitmap_bytes(kMaxCompressedWalBytes) + kMaxCompressedWalBytes]{};
 };
 

@@ -70,6 +70,10 @@ class CompressingConnection final : public Connection {
     return 1 + FieldReader(std::string_view(header_).substr(1)).read_integer<uint32_t>();
   }
 
+  Lsn get_begin_lsn() const {
+    return Lsn{read_body_integer(header_, kFramingBytes + 1, sizeof(Lsn))};
+  }
+
   void send_message() {
     if (header_[0] == 'd' && !parts_.empty()) encode_wal_data();
     connection_->send_copy(header_);
@@ -84,7 +88,8 @@ class CompressingConnection final : public Connection {
       replace_wal(kStoredWalDataType, encode_size_and_digest(parts_));
     } else if (header_[kFramingBytes] != kWalDataType) {
       return;
-    } else if (CompressedWal wal = compressor_->compress_wal(parts_, stream_context_);
+    } else if (CompressedWal wal =
+                   compressor_->compress_wal(get_begin_lsn(), parts_, stream_context_);
                !wal.content.empty()) {
       replace_wal(wal.type, std::move(wal.content));
     }

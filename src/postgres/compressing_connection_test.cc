@@ -6,7 +6,9 @@
 #include <random>
 
 #include "postgres/compressed_wal.h"
+#include "postgres/copy_messages.h"
 #include "postgres/wal_compressor.h"
+#include "postgres/wal_testing.h"
 #include "postgres/wire.h"
 #include "tests/environment/world.h"
 
@@ -99,7 +101,7 @@ TEST_F(CompressingConnectionTest, SendsIncompressibleWalUnchangedAndCountsBothKi
 TEST_F(CompressingConnectionTest, CompressesEqualWalOnceAndNeverConfusesOtherWal) {
   ZstdContext stream(nullptr, ZSTD_freeCCtx);
   const auto compress_wal = [&](const std::vector<Bytes>& parts) {
-    return compressor_->compress_wal(parts, stream).content;
+    return compressor_->compress_wal(Lsn{}, parts, stream).content;
   };
   std::string wal = make_wal(5000, 1);
   const Bytes frame = compress_wal({Bytes(wal)});
@@ -138,6 +140,20 @@ TEST_F(CompressingConnectionTest, ChangesToLz4DuringABurstAndBackAfterIt) {
       {kZstdStreamWalDataType, 2}, {kZstdWalDataType, 8}, {kLz4WalDataType, 5}};
   EXPECT_EQ(message_counts_, expected_counts);
   EXPECT_LT(received_.size(), expected.size() / 4);
+}
+
+TEST_F(CompressingConnectionTest, FiltersSmallRecordsByTheMessagesPositionInsteadOfUsingZstd) {
+  WalBuilder builder;
+  while (builder.get_log().size() < 50'000) builder.add_record(24);
+  // The same WAL at another position has other page boundaries, and so another encoding.
+  std::string expected;
+  for (const Lsn begin_lsn : {WalBuilder::kBeginLsn, WalBuilder::kBeginLsn + 4096}) {
+    expected += encode_message(
+        'd', encode_wal_header(begin_lsn, begin_lsn) + std::string(builder.get_log()));
+  }
+  server_->send_copy(expected);
+  EXPECT_TRUE(receive_messages() == expected);
+  EXPECT_GE(message_counts_[kLz4WalDataType], 1);
 }
 
 }  // namespace

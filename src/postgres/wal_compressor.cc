@@ -15,6 +15,10 @@ constexpr int kZstdLevel = 1;
 constexpr int kStreamHashLog = 12;
 /// LZ4 then searches no matches, and only copies its input.
 constexpr int kMaxLz4Acceleration = 65537;
+/// After the filters, few short matches remain for a slower search to find.
+constexpr int kLz4Acceleration = 4;
+/// WAL that the filters alone reduce to this share needs only the next cheaper codec.
+constexpr size_t kMaxFilteredPercent = 42;
 constexpr size_t kMaxBlockCount = 64;
 /// Twice the send queue of a session, by which the standbys of a stream can be apart.
 constexpr size_t kMaxCachedBytes = 2 * kMiB;
@@ -39,12 +43,14 @@ size_t check_zstd_result(size_t result) {
 
 }  // namespace
 
-CompressedWal WalCompressor::compress_wal(std::span<const Bytes> parts, ZstdContext& stream) {
+CompressedWal WalCompressor::compress_wal(Lsn begin_lsn, std::span<const Bytes> parts,
+                                          ZstdContext& stream) {
   size_t size = 0;
   for (const Bytes& part : parts) size += part.size();
   if (size > kMaxCompressedWalBytes) return {};
   const auto cached = std::ranges::find_if(blocks_, [&](const Block& block) {
-    return block.wal.size() == size && has_content(parts, block.wal);
+    return block.begin_lsn == begin_lsn && block.wal.size() == size &&
+           has_content(parts, block.wal);
   });
   if (cached != blocks_.end()) return cached->compressed;
 
@@ -56,15 +62,24 @@ CompressedWal WalCompressor::compress_wal(std::span<const Bytes> parts, ZstdCont
   if (codec == WalCodec::kZstd && size < kMinIndependentBytes) {
     return {kZstdStreamWalDataType, Bytes(std::string(continue_stream(wal, stream)))};
   }
+  CompressedWal compressed = compress_block(begin_lsn, wal, codec);
+  add_block({begin_lsn, std::move(wal), compressed});
+  policy_.record_compression(loop_.get_time() - start_time);
+  return compressed;
+}
+
+CompressedWal WalCompressor::compress_block(Lsn begin_lsn, std::string_view wal, WalCodec codec) {
+  const std::string_view filtered_wal = filter_wal(begin_lsn, wal);
+  if (100 * filtered_wal.size() <= kMaxFilteredPercent * wal.size()) {
+    codec = codec == WalCodec::kZstd ? WalCodec::kLz4 : WalCodec::kZeroSuppression;
+  }
   const std::string_view content =
       codec == WalCodec::kZstd
           ? compress_with_zstd(wal)
-          : compress_with_lz4(wal, codec == WalCodec::kLz4 ? 1 : kMaxLz4Acceleration);
-  const char type = codec == WalCodec::kZstd ? kZstdWalDataType : kLz4WalDataType;
-  add_block(
-      {std::move(wal), {type, content.size() < size ? Bytes(std::string(content)) : Bytes()}});
-  policy_.record_compression(loop_.get_time() - start_time);
-  return blocks_.front().compressed;
+          : compress_with_lz4(wal.size(), filtered_wal,
+                              codec == WalCodec::kLz4 ? kLz4Acceleration : kMaxLz4Acceleration);
+  return {codec == WalCodec::kZstd ? kZstdWalDataType : kLz4WalDataType,
+          content.size() < wal.size() ? Bytes(std::string(content)) : Bytes()};
 }
 
 void WalCompressor::add_block(Block block) {
@@ -82,16 +97,24 @@ std::string_view WalCompressor::compress_with_zstd(std::string_view wal) {
                                                       wal.data(), wal.size(), kZstdLevel))};
 }
 
-std::string_view WalCompressor::compress_with_lz4(std::string_view wal, int acceleration) {
+std::string_view WalCompressor::filter_wal(Lsn begin_lsn, std::string_view wal) {
+  const std::string_view deltas =
+      encode_record_deltas(begin_lsn.value, wal, reserve_bytes(record_deltas_, wal.size()));
   char* const suppressed =
       reserve_bytes(suppressed_wal_, get_bitmap_bytes(wal.size()) + wal.size());
-  const auto suppressed_bytes = static_cast<int>(suppress_zeros(wal, suppressed));
+  return {suppressed, suppress_zeros(deltas, suppressed)};
+}
+
+std::string_view WalCompressor::compress_with_lz4(size_t wal_bytes, std::string_view filtered_wal,
+                                                  int acceleration) {
+  const auto suppressed_bytes = static_cast<int>(filtered_wal.size());
   const int max_block_bytes = LZ4_compressBound(suppressed_bytes);
   const std::string size_field =
-      FieldWriter().write_integer(static_cast<uint32_t>(wal.size())).take_output();
+      FieldWriter().write_integer(static_cast<uint32_t>(wal_bytes)).take_output();
   char* const output = reserve_bytes(output_, size_field.size() + max_block_bytes);
-  const int block_bytes = LZ4_compress_fast(suppressed, std::ranges::copy(size_field, output).out,
-                                            suppressed_bytes, max_block_bytes, acceleration);
+  const int block_bytes =
+      LZ4_compress_fast(filtered_wal.data(), std::ranges::copy(size_field, output).out,
+                        suppressed_bytes, max_block_bytes, acceleration);
   CHECK(block_bytes > 0, "LZ4 cannot compress size={}", suppressed_bytes);
   return {output, size_field.size() + block_bytes};
 }

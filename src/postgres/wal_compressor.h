@@ -33,25 +33,31 @@ class WalCompressor {
   /// The methods are called on `loop`.
   explicit WalCompressor(EventLoop& loop) : loop_(loop) {}
 
-  /// Compresses the concatenated `parts`. `stream` belongs to the connection and is null at first.
-  /// Every result must be sent on that connection, in order.
-  CompressedWal compress_wal(std::span<const Bytes> parts, ZstdContext& stream);
+  /// Compresses the concatenated `parts`, which begin at `begin_lsn`. `stream` belongs to the
+  /// connection and is null at first. Every result must be sent on that connection, in order.
+  CompressedWal compress_wal(Lsn begin_lsn, std::span<const Bytes> parts, ZstdContext& stream);
 
  private:
   struct Block {
+    Lsn begin_lsn;
     std::string wal;
     CompressedWal compressed;
   };
 
+  CompressedWal compress_block(Lsn begin_lsn, std::string_view wal, WalCodec codec);
+  /// Returns the input of compress_with_lz4, which is a part of suppressed_wal_.
+  std::string_view filter_wal(Lsn begin_lsn, std::string_view wal);
   /// These three return a part of output_.
   std::string_view compress_with_zstd(std::string_view wal);
-  std::string_view compress_with_lz4(std::string_view wal, int acceleration);
+  std::string_view compress_with_lz4(size_t wal_bytes, std::string_view filtered_wal,
+                                     int acceleration);
   std::string_view continue_stream(std::string_view wal, ZstdContext& stream);
   void add_block(Block block);
 
   EventLoop& loop_;
   CompressionPolicy policy_;
   const ZstdContext context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  std::string record_deltas_;
   std::string suppressed_wal_;
   std::string output_;
   /// Newest first.

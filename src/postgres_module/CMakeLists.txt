@@ -18,7 +18,7 @@ add_library(postgres_module MODULE assigned_ids.cc barrier_expiry.cc base_backup
             table_synchronization.cc tablespaces.cc term.cc term_exchange.cc wait_groups.cc
             wakeup.cc wal_backup.cc wal_buffers.cc wal_decompression.cc wal_range.cc)
 target_link_libraries(postgres_module PRIVATE PkgConfig::LZ4 PkgConfig::ZSTD)
-target_sources(postgres_module PRIVATE ../base/zero_suppression.cc)
+target_sources(postgres_module PRIVATE ../base/record_delta.cc ../base/zero_suppression.cc)
 # The server has neither a C++ runtime nor a sanitizer runtime.
 set_target_properties(postgres_module PROPERTIES
   PREFIX "" OUTPUT_NAME walwitness LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib

@@ -134,15 +134,15 @@ def test_module_streams_from_a_server_that_ignores_its_request(postgres_stream):
 def test_only_the_exact_option_selects_compressed_messages(postgres_stream):
     stream = postgres_stream.start_default()
     stream.commit_rows(2000)
-    for options, expected_type in [
-        ("", b"w"),
-        (f"{COMPRESSION_OPTION}2", b"w"),
-        (f"-c work_mem=1MB {COMPRESSION_OPTION}", b"z"),
+    for options, expected_types in [
+        ("", {b"w"}),
+        (f"{COMPRESSION_OPTION}2", {b"w"}),
+        (f"-c work_mem=1MB {COMPRESSION_OPTION}", {b"z", b"l"}),
     ]:
         client = stream.connect_replication(f"options='{options}'")
         client.execute(f"START_REPLICATION {format_lsn(stream.origin_lsn)}")
         messages = iter(client.receive_message, None)
-        assert next(body[:1] for body in messages if body[:1] != b"k") == expected_type
+        assert next(body[:1] for body in messages if body[:1] != b"k") in expected_types
 
 
 def test_segment_prefix_is_not_sent_again_after_a_reconnection_or_a_failover(postgres_stream):
