@@ -22,13 +22,24 @@ constexpr size_t kMaxFilteredPercent = 42;
 constexpr size_t kMaxBlockCount = 64;
 /// Twice the send queue of a session, by which the standbys of a stream can be apart.
 constexpr size_t kMaxCachedBytes = 2 * kMiB;
+/// A block keeps the receive buffers of its parts allocated.
+constexpr Duration kMaxBlockAge = std::chrono::milliseconds(20);
 
-bool has_content(std::span<const Bytes> parts, std::string_view content) {
+/// Requires equal total sizes. Current standbys share their parts, which then need no comparison.
+bool has_equal_content(std::span<const Bytes> parts, std::span<const Bytes> other_parts) {
+  std::string_view other;
   for (const Bytes& part : parts) {
-    if (!content.starts_with(part.view())) return false;
-    content.remove_prefix(part.size());
+    for (std::string_view rest = part.view(); !rest.empty();) {
+      for (; other.empty(); other_parts = other_parts.subspan(1))
+        other = other_parts.front().view();
+      const size_t size = std::min(rest.size(), other.size());
+      if (rest.data() != other.data() && rest.substr(0, size) != other.substr(0, size))
+        return false;
+      rest.remove_prefix(size);
+      other.remove_prefix(size);
+    }
   }
-  return content.empty();
+  return true;
 }
 
 char* reserve_bytes(std::string& buffer, size_t size) {
@@ -49,21 +60,21 @@ CompressedWal WalCompressor::compress_wal(Lsn begin_lsn, std::span<const Bytes> 
   for (const Bytes& part : parts) size += part.size();
   if (size > kMaxCompressedWalBytes) return {};
   const auto cached = std::ranges::find_if(blocks_, [&](const Block& block) {
-    return block.begin_lsn == begin_lsn && block.wal.size() == size &&
-           has_content(parts, block.wal);
+    return block.begin_lsn == begin_lsn && block.wal_bytes == size &&
+           has_equal_content(parts, block.parts);
   });
   if (cached != blocks_.end()) return cached->compressed;
 
   const TimePoint start_time = loop_.get_time();
   const WalCodec codec = policy_.choose_codec(size, start_time);
-  std::string wal;
-  wal.reserve(size);
-  for (const Bytes& part : parts) wal += part.view();
+  joined_wal_.clear();
+  for (const Bytes& part : parts) joined_wal_ += part.view();
+  const std::string_view wal = joined_wal_;
   if (codec == WalCodec::kZstd && size < kMinIndependentBytes) {
     return {kZstdStreamWalDataType, Bytes(std::string(continue_stream(wal, stream)))};
   }
   CompressedWal compressed = compress_block(begin_lsn, wal, codec);
-  add_block({begin_lsn, std::move(wal), compressed});
+  add_block({begin_lsn, {parts.begin(), parts.end()}, size, start_time, compressed});
   policy_.record_compression(loop_.get_time() - start_time);
   return compressed;
 }
@@ -83,10 +94,11 @@ CompressedWal WalCompressor::compress_block(Lsn begin_lsn, std::string_view wal,
 }
 
 void WalCompressor::add_block(Block block) {
-  cached_bytes_ += block.wal.size();
+  cached_bytes_ += block.wal_bytes;
   blocks_.push_front(std::move(block));
-  while (blocks_.size() > kMaxBlockCount || cached_bytes_ > kMaxCachedBytes) {
-    cached_bytes_ -= blocks_.back().wal.size();
+  while (blocks_.size() > kMaxBlockCount || cached_bytes_ > kMaxCachedBytes ||
+         blocks_.front().time - blocks_.back().time > kMaxBlockAge) {
+    cached_bytes_ -= blocks_.back().wal_bytes;
     blocks_.pop_back();
   }
 }

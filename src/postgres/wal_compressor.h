@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "postgres/compression_policy.h"
 #include "walwitness/event_loop.h"
@@ -40,7 +41,9 @@ class WalCompressor {
  private:
   struct Block {
     Lsn begin_lsn;
-    std::string wal;
+    std::vector<Bytes> parts;
+    size_t wal_bytes = 0;
+    TimePoint time;
     CompressedWal compressed;
   };
 
@@ -57,6 +60,7 @@ class WalCompressor {
   EventLoop& loop_;
   CompressionPolicy policy_;
   const ZstdContext context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  std::string joined_wal_;
   std::string record_deltas_;
   std::string suppressed_wal_;
   std::string output_;
