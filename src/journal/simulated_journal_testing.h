@@ -13,6 +13,15 @@ namespace walwitness::journal {
 
 /// A salt with this bit gives bytes of which about half are zeros, so that they are compressed.
 inline constexpr uint64_t kCompressibleSalt = uint64_t{1} << 40;
+/// With both bits, they are similar records of 64 bytes, which are stored as record deltas.
+inline constexpr uint64_t kRecordSalt = kCompressibleSalt | kCompressibleSalt << 1U;
+
+/// `word_index` is the LSN / 8. A page of 1,024 words begins with a header and a continued record.
+inline uint64_t generate_record_word(uint64_t salt, uint64_t word_index, uint64_t random_word) {
+  if (word_index % 8 == 0) return 64 | (random_word & 0xffU) << 32U;
+  if (word_index % 1024 == 2) return 64 - 24;
+  return (salt + word_index % 8) ^ (random_word & 0xffffU);
+}
 
 /// Returns pseudo-random bytes that depend only on `salt` and their LSNs.
 inline std::string generate_bytes(uint64_t salt, Lsn begin_lsn, uint64_t size) {
@@ -21,7 +30,11 @@ inline std::string generate_bytes(uint64_t salt, Lsn begin_lsn, uint64_t size) {
   const uint64_t base = simulation::Random(salt).generate() + begin_lsn.value / 8;
   for (uint64_t index = 0; index < bytes.size() / 8; ++index) {
     uint64_t word = simulation::Random(base + index).generate();
-    if ((salt & kCompressibleSalt) != 0) word &= (word & 0x0101010101010101) * 0xff;
+    if ((salt & kRecordSalt) == kRecordSalt) {
+      word = generate_record_word(salt, begin_lsn.value / 8 + index, word);
+    } else if ((salt & kCompressibleSalt) != 0) {
+      word &= (word & 0x0101010101010101) * 0xff;
+    }
     std::copy_n(reinterpret_cast<const char*>(&word), 8, &bytes[index * 8]);
   }
   return bytes.substr(skipped_bytes, size);

@@ -28,10 +28,26 @@ std::string make_record(uint32_t length, char content) {
 
 TEST(RecordDeltaTest, XorsThePrefixOfARecordWithThePreviousOneOfItsLength) {
   const std::string unchanged = make_record(30, 1) + make_record(200, 1) + make_record(1024, 1);
-  EXPECT_EQ(apply_filter(8, unchanged + make_record(30, 3) + make_record(30, 7) +
-                                make_record(200, 3) + make_record(1024, 3)),
-            unchanged + make_record(30, 2) + make_record(30, 4) +
-                make_record(200, 2).replace(192, 8, 8, 3) + make_record(1024, 3));
+  const std::string wal = unchanged + make_record(30, 3) + make_record(30, 7) +
+                          make_record(200, 3) + make_record(1024, 3);
+  const std::string deltas = unchanged + make_record(30, 2) + make_record(30, 4) +
+                             make_record(200, 2).replace(192, 8, 8, 3) + make_record(1024, 3);
+  EXPECT_EQ(apply_filter(8, wal), deltas);
+  EXPECT_EQ(reverse_filter(8, deltas), wal);
+}
+
+TEST(RecordDeltaTest, LeavesARecordThatSpansPagesAndItsPageHeaderUnchanged) {
+  for (const bool is_long : {false, true}) {
+    // The page continues a record by 13 bytes.
+    const std::string page_header = std::string(is_long ? 40 : 24, 4)
+                                        .replace(2, 1, 1, is_long ? 3 : 1)
+                                        .replace(16, 4, "\x0d\0\0\0", 4);
+    const std::string unchanged = make_record(29, 1) + make_record(29, 5).insert(16, page_header);
+    const std::string wal = unchanged + make_record(29, 3);
+    const std::string deltas = unchanged + make_record(29, 2);
+    EXPECT_EQ(apply_filter(8192 - 48, wal), deltas);
+    EXPECT_EQ(reverse_filter(8192 - 48, deltas), wal);
+  }
 }
 
 TEST(RecordDeltaTest, FindsTheRecordsAfterPageHeadersAndContinuations) {
