@@ -101,7 +101,10 @@ void Lane::update() {
   const bool has_mutations = has_due_mutations();
   const std::optional<Sequencer::Progress> progress = sequencer.get_progress(index_, has_mutations);
   if (!progress) return;
+  bool has_missed_deadline = false;
   if (std::exchange(group_number_, progress->group_count + 1) != progress->group_count + 1) {
+    // Otherwise a lane that runs late would wait anew for the deadline of each following group.
+    has_missed_deadline = queue_time_ && !is_deadline_handled_;
     group_bytes_ = 0;
     is_deadline_handled_ = false;
     max_group_bytes_ = context_->limits.max_batch_bytes * kGroupBatchCount /
@@ -112,7 +115,7 @@ void Lane::update() {
     const TimePoint now = loop_.get_time();
     queue_time_ = queue_time_.value_or(now);
     // A lane without logs cannot be woken.
-    if (!progress->staging_deadline || !deadline_timer_ ||
+    if (!progress->staging_deadline || !deadline_timer_ || has_missed_deadline ||
         is_staging_due(*progress->staging_deadline, now)) {
       stage_batches(now);
     }

@@ -37,6 +37,19 @@ TEST_F(LaneTest, WritesTheBatchesOfAllLanesAsOneGroup) {
   for (const uint64_t id : {1, 2, 3, 4}) EXPECT_TRUE(has_appended_bytes(id));
 }
 
+TEST_F(LaneTest, StagesAtOnceAfterAGroupThatEndedBeforeItsDeadline) {
+  get_disk().options.latency = {100ms, 100ms};
+  for (int index = 0; index < 50; ++index) append_durably(1, 1000);
+  // The groups of log 1 now follow each other, and each ends long before the lanes' deadline.
+  get_disk().options.latency = {2ms, 2ms};
+  for (int index = 0; index < 12; ++index) {
+    append(1, 64 * kKiB);
+    world.run_for(1ms);
+    if (index == 0) append(2, 1000);
+  }
+  EXPECT_EQ(get_flush_lsn(2), Lsn{2000});
+}
+
 TEST_F(LaneTest, AcknowledgesAGroupOnlyAfterAllItsWrites) {
   ASSERT_TRUE(flush(1));
   get_log(2).set_retention_class(RetentionClass::kRetained);
