@@ -25,7 +25,7 @@ void catch_termination_signals() {
 }
 
 Status run_harness(const RuntimeOptions& options, size_t worker_count,
-                   const std::function<Status(Harness&)>& coordinate) {
+                   const std::function<Status(Harness&)>& coordinate, size_t replica_loop_count) {
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options));
   Harness harness{runtime->get_loop(), runtime->find_registry()};
   for (size_t index = 0; index < worker_count; ++index) {
@@ -33,6 +33,10 @@ Status run_harness(const RuntimeOptions& options, size_t worker_count,
     // The default timer slack would delay each arrival by 50 us.
     loop->post([] { prctl(PR_SET_TIMERSLACK, 1); });
     harness.worker_loops.push_back(loop);
+  }
+  for (size_t index = 0; index < replica_loop_count; ++index) {
+    ASSIGN_OR_RETURN(harness.replica_loops.emplace_back(),
+                     runtime->add_pooled_loop("replica", Runtime::LoopRole::kBackground));
   }
   std::jthread coordinator;
   harness.control_loop.post([&] {

@@ -20,6 +20,8 @@ struct Harness {
   /// nullptr without --etcd.
   Registry* registry = nullptr;
   std::vector<EventLoop*> worker_loops;
+  /// They run on as few threads as their load needs, which preempt no others.
+  std::vector<EventLoop*> replica_loops;
 };
 
 /// Makes SIGINT, SIGTERM and SIGHUP fail the waiting functions below, so that their callers unwind
@@ -28,7 +30,8 @@ void catch_termination_signals();
 
 /// Runs `coordinate` on a thread of its own while the loops run. Catches termination signals.
 Status run_harness(const RuntimeOptions& options, size_t worker_count,
-                   const std::function<Status(Harness&)>& coordinate);
+                   const std::function<Status(Harness&)>& coordinate,
+                   size_t replica_loop_count = 0);
 
 /// Returns `thread_count`, or if it is 0, a quarter of the cores but at most one per stream.
 size_t choose_thread_count(size_t thread_count, size_t stream_count);

@@ -153,9 +153,7 @@ class WitnessBenchmark {
                  ? take_node(create_postgres_standby(loop, stream, index, *postgres))
                  : create_native_replica(loop, stream, stream.configuration.replicas[index].name);
     };
-    nodes_.replicas.emplace(
-        std::span(harness_.worker_loops).subspan(options_.count_primary_loops()),
-        get_replica_count(), create_replica);
+    nodes_.replicas.emplace(harness_.replica_loops, get_replica_count(), create_replica);
     return status;
   }
 

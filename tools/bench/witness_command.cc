@@ -176,7 +176,7 @@ Status load_postgres_options(WitnessOptions& options) {
 /// Real standbys and logins take no core from a primary, and a primary none from the log host, so
 /// they preempt only in the other direction. The names tell the threads apart in the table of
 /// --phases and in a profile.
-void prepare_threads(const Harness& harness, size_t primary_count, size_t replica_count) {
+void prepare_threads(const Harness& harness, size_t primary_count) {
   for (size_t index = 0; index < harness.worker_loops.size(); ++index) {
     EventLoop& loop = *harness.worker_loops[index];
     if (index < primary_count) {
@@ -184,8 +184,7 @@ void prepare_threads(const Harness& harness, size_t primary_count, size_t replic
       continue;
     }
     loop.post(request_batch_scheduling);
-    const char* name = index < primary_count + replica_count ? "replica" : "login";
-    loop.post([name] { pthread_setname_np(pthread_self(), name); });
+    loop.post([] { pthread_setname_np(pthread_self(), "login"); });
   }
 }
 
@@ -221,7 +220,7 @@ Status run_witness(WitnessOptions& options) {
   const std::string prefix = benchmark.stream_prefix;
   const auto coordinate = [&](Harness& harness) -> Status {
     benchmark.labels = list_labels(options);
-    prepare_threads(harness, benchmark.count_primary_loops(), replica_thread_count);
+    prepare_threads(harness, benchmark.count_primary_loops());
     if (benchmark.postgres) {
       std::vector<EventLoop*>& loops = harness.worker_loops;
       benchmark.postgres->login_loops.assign(loops.end() - kLoginThreadCount, loops.end());
@@ -243,9 +242,8 @@ Status run_witness(WitnessOptions& options) {
     return print_report(report, options.is_json);
   };
   const size_t login_thread_count = benchmark.postgres ? kLoginThreadCount : 0;
-  return run_harness(options.runtime,
-                     benchmark.count_primary_loops() + replica_thread_count + login_thread_count,
-                     coordinate);
+  return run_harness(options.runtime, benchmark.count_primary_loops() + login_thread_count,
+                     coordinate, replica_thread_count);
 }
 
 void add_host_options(CLI::App& command, WitnessOptions& options) {
