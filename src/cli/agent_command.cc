@@ -37,7 +37,7 @@ Status run_agent(const AgentOptions& options) {
     postgres::ClusterClient client(dynamic_cast<SystemLoop&>(repair_runtime->get_loop()), *registry,
                                    operator_options);
     postgres::NodeSupervisor supervisor(client, options.node, server.get_primary_time());
-    for (;;) supervisor.review_node();
+    for (;;) supervisor.supervise_node();
   }).detach();
   // A repair may be interrupted at any step, and its programs end with this process.
   std::_Exit(runtime->run() ? EXIT_SUCCESS : EXIT_FAILURE);

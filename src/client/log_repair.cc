@@ -19,7 +19,7 @@ LogRepair::LogRepair(NodeContext context, Task on_exhausted)
     : context_(context),
       on_exhausted_(std::move(on_exhausted)),
       round_timer_(context.loop.create_timer([this] { start_round(); })),
-      wait_timer_(context.loop.create_timer([this] { review_waiters(); })) {}
+      wait_timer_(context.loop.create_timer([this] { resume_waiters(); })) {}
 
 void LogRepair::reconcile() {
   const bool is_needed = context_.state.has_unreadable_record() &&
@@ -114,10 +114,10 @@ void LogRepair::wait_for_outcome(Task on_done) {
   if (is_exhausted_) start_round();
   if (waiters_.empty()) wait_deadline_ = context_.loop.get_time() + kWaitTimeout;
   waiters_.push_back(std::move(on_done));
-  review_waiters();
+  resume_waiters();
 }
 
-void LogRepair::review_waiters() {
+void LogRepair::resume_waiters() {
   AppliedState& state = context_.state;
   const bool is_replay_pending = state.has_unreadable_record()
                                      ? !fetches_.empty() || is_rereading_

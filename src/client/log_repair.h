@@ -58,7 +58,7 @@ class LogRepair {
   void reread_local_log(const ReadLog& range);
   void end_round();
   void resume_replay(LogQueue data, std::string source_name);
-  void review_waiters();
+  void resume_waiters();
   void scan_local_log(ScanIterator scan);
   void scan_fetched_log(ScanIterator scan);
   void continue_scan(ScanIterator scan, const std::vector<Bytes>& parts);

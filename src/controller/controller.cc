@@ -129,12 +129,12 @@ class ControllerImpl final : public Controller {
       event_recorder_.apply_entry(entry);
     }
     if (have_nodes_changed) update_monitors();
-    review_failure_domains();
-    review_rollback();
+    detect_enabled_domains();
+    detect_rollback();
   }
 
   /// The end of a rolling upgrade lets the configurations name their members' domains.
-  void review_failure_domains() {
+  void detect_enabled_domains() {
     const bool are_enabled = cluster_.are_failure_domains_enabled();
     if (std::exchange(are_domains_enabled_, are_enabled) || !are_enabled) return;
     for (const auto& [name, supervisor] : supervisors_) {
@@ -143,7 +143,7 @@ class ControllerImpl final : public Controller {
     }
   }
 
-  void review_rollback() {
+  void detect_rollback() {
     cluster_.set_store_id(supervision_.context.registry.get_store_id());
     const std::string reason = cluster_.get_rollback_reason();
     if (std::exchange(is_rolled_back_, !reason.empty()) == !reason.empty()) return;
@@ -165,7 +165,7 @@ class ControllerImpl final : public Controller {
     }
     if (!supervisors_.contains(name)) {
       supervisors_[name] = std::make_unique<StreamSupervisor>(supervision_, *stream, [this, name] {
-        loop_.defer(lifetime_.guard([this, name] { review_stream(name); }));
+        loop_.defer(lifetime_.guard([this, name] { supervise_stream(name); }));
       });
     }
     unsettled_streams_.insert(name);
@@ -227,15 +227,15 @@ class ControllerImpl final : public Controller {
       if (!find_witness(stream->record.active, host)) continue;
       if (status) supervisor->second->record_report(*stream, host, request_time, reports[name]);
       if (reports[name]) event_recorder_.record_report(request_time, *reports[name]);
-      if (supervisor->second->review_stream(*stream)) unsettled_streams_.insert(name);
+      if (supervisor->second->supervise_stream(*stream)) unsettled_streams_.insert(name);
     }
   }
 
-  void review_stream(const std::string& name) {
+  void supervise_stream(const std::string& name) {
     const StoredStream* stream = cluster_.find_stream(name);
     const auto supervisor = supervisors_.find(name);
     if (!stream || supervisor == supervisors_.end()) return;
-    if (is_tick_overdue() || supervisor->second->review_stream(*stream)) {
+    if (is_tick_overdue() || supervisor->second->supervise_stream(*stream)) {
       unsettled_streams_.insert(name);
     }
   }
@@ -255,9 +255,9 @@ class ControllerImpl final : public Controller {
     tick_time_ = loop_.get_time();
     tick_timer_->start(supervision_.times.tick_interval);
     supervision_.first_contact_count = 0;
-    review_rollback();
+    detect_rollback();
     update_leadership();
-    if (supervision_.may_act) cluster_record_writer_.review_record();
+    if (supervision_.may_act) cluster_record_writer_.update_record();
     if (!is_leader_ && !stop_deadline_) {
       connection_keeper_.handle_tick(supervision_.times.tick_interval);
     }
@@ -270,7 +270,7 @@ class ControllerImpl final : public Controller {
       const std::set<std::string>& streams = cluster_.get_hosts().at(name).streams;
       unsettled_streams_.insert(streams.begin(), streams.end());
     }
-    review_unsettled_streams();
+    supervise_unsettled_streams();
     if (!is_rolled_back_) {
       event_recorder_.write_events(
           {is_leader_, supervision_.scheduler.count_running(WorkClass::kFailover) > 0});
@@ -281,12 +281,12 @@ class ControllerImpl final : public Controller {
   }
 
   /// Starts at a random stream, so that none is always the last to ask for a limited resource.
-  void review_unsettled_streams() {
+  void supervise_unsettled_streams() {
     if (unsettled_streams_.empty()) return;
     std::vector<std::string> names(unsettled_streams_.begin(), unsettled_streams_.end());
     unsettled_streams_.clear();
     std::ranges::rotate(names, names.begin() + loop_.generate_random() % names.size());
-    for (const std::string& name : names) review_stream(name);
+    for (const std::string& name : names) supervise_stream(name);
   }
 
   void restart_observation() {

@@ -23,10 +23,10 @@ class PromoteCommand final : public ReconfigureCommand {
 
   /// While this command runs as a hook, the cluster manager neither rewinds the node nor elects
   /// another one.
-  void review_refusal(const Configuration& active, const Error& error) override {
+  void handle_refusal(const Configuration& active, const Error& error) override {
     const Member* node = find_member(active.replicas, request_.primary);
     if (!node || !has_external_leader(active)) {
-      return ReconfigureCommand::review_refusal(active, error);
+      return ReconfigureCommand::handle_refusal(active, error);
     }
     auto on_status = [=, this](const Result<DatabaseStatus>& status) {
       const TimePoint now = context_.loop.get_time();
@@ -37,7 +37,7 @@ class PromoteCommand final : public ReconfigureCommand {
       } else if (now - *unusable_time_ >= kUnusableTimeout) {
         return finish(make_error(error));
       }
-      ReconfigureCommand::review_refusal(active, error);
+      ReconfigureCommand::handle_refusal(active, error);
     };
     context_.nodes.get_database_status(active, *node, context_.options.probe_timeout,
                                        lifetime_.guard(on_status));

@@ -25,13 +25,13 @@ void ReconfigureCommand::run() {
   auto on_read = [this](const Status& status) {
     if (!status) return retry_or_fail(status.error(), on_done_);
     const Result<StoredStream> stream = get_operable_stream(cluster_, context_.nodes, name_);
-    stream ? review_stream(*stream) : retry_or_fail(stream.error(), on_done_);
+    stream ? handle_stream_record(*stream) : retry_or_fail(stream.error(), on_done_);
   };
   if (!is_bulk()) return read_cluster(cluster_, {kRootKeyPrefix}, on_read);
   read_cluster(cluster_, {kStreamKeyPrefix + name_}, on_read, Registry::Match::kKey);
 }
 
-void ReconfigureCommand::review_stream(const StoredStream& stream) {
+void ReconfigureCommand::handle_stream_record(const StoredStream& stream) {
   const StreamRecord& record = stream.record;
   if (!first_configuration_) first_configuration_ = record.active;
   if (!activated_primary_.empty()) return wait_for_primary(record.active);
@@ -93,7 +93,7 @@ void ReconfigureCommand::handle_result(const Configuration& active, Reconfigurat
   if (was_superseded && !std::exchange(was_superseded_, true)) extend_retry_deadline();
   // Each further try would pause commits again.
   if (!was_superseded && result.attempt_id != 0) return finish(make_error(error));
-  review_refusal(active, error);
+  handle_refusal(active, error);
 }
 
 /// An activation ends even if the primary has failed to apply it, or is slow to.
@@ -119,15 +119,15 @@ void ReconfigureCommand::wait_for_primary(Configuration active) {
         }));
   }
   auto on_status = [this, active, start_time = context_.loop.get_time()](const auto& status) {
-    review_primary(active, status, context_.loop.get_time() - start_time);
+    handle_primary_status(active, status, context_.loop.get_time() - start_time);
   };
   context_.nodes.get_database_status(active, active.primary, context_.options.request_timeout,
                                      lifetime_.guard(on_status));
 }
 
-void ReconfigureCommand::review_primary(const Configuration& active,
-                                        const Result<DatabaseStatus>& status,
-                                        Duration answer_duration) {
+void ReconfigureCommand::handle_primary_status(const Configuration& active,
+                                               const Result<DatabaseStatus>& status,
+                                               Duration answer_duration) {
   if (status && status->is_serving_primary && !status->is_replaying && status->term >= active.term)
     return finish(active);
   const TimePoint now = context_.loop.get_time();

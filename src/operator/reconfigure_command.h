@@ -26,7 +26,7 @@ class ReconfigureCommand : public Command {
   virtual bool awaits_primary() const { return false; }
 
   /// Decides whether to retry after an attempt that changed nothing.
-  virtual void review_refusal(const Configuration& /*active*/, const Error& error) {
+  virtual void handle_refusal(const Configuration& /*active*/, const Error& error) {
     retry_or_fail(error, on_done_);
   }
   void finish(Result<Configuration> result) { std::exchange(on_done_, {})(std::move(result)); }
@@ -35,13 +35,13 @@ class ReconfigureCommand : public Command {
 
  private:
   bool is_bulk() const { return &cluster_ != &own_cluster_; }
-  void review_stream(const StoredStream& stream);
+  void handle_stream_record(const StoredStream& stream);
   bool is_competitor_running(const StoredStream& stream);
   void reconfigure(const StoredStream& stream);
   void handle_result(const Configuration& active, ReconfigurationResult result);
   void wait_for_primary(Configuration active);
-  void review_primary(const Configuration& active, const Result<DatabaseStatus>& status,
-                      Duration answer_duration);
+  void handle_primary_status(const Configuration& active, const Result<DatabaseStatus>& status,
+                             Duration answer_duration);
 
   ClusterState own_cluster_;
   std::string name_;

@@ -51,13 +51,13 @@ class WaitForReplicaCommand final : public Command {
   void probe_witness(const Configuration& active) {
     auto on_status = [this, active](const Result<HostStatus>& host) {
       if (!host) return fail_probe(active.witness.name, host.error());
-      review_summary(summarize_stream({active}, {{active.witness.name, host}}, {}));
+      check_replica_progress(summarize_stream({active}, {{active.witness.name, host}}, {}));
     };
     context_.nodes.get_host_status(active.witness, active.stream, context_.options.probe_timeout,
                                    lifetime_.guard(on_status));
   }
 
-  void review_summary(const StreamSummary& stream) {
+  void check_replica_progress(const StreamSummary& stream) {
     const ReplicaSummary& replica =
         *std::ranges::find(stream.replicas, request_.replica, &ReplicaSummary::name);
     if (replica.status.slot.state != SlotState::kActive || !replica.status.is_connected) {

@@ -68,7 +68,7 @@ void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent, bool do_commits_
   do_commits_wait_ = do_commits_wait;
   if (do_commits_wait) disk_probe_.clear_failure();
   is_urgent |= term_request_index_ != cluster_.get_term_request_count();
-  review_catch_up();
+  check_catch_up();
   is_urgent |= synchronous_check_count_ > 0 && synchronous_check_count_ < kRequiredCheckCount;
   is_urgent |= now < attach_deadline_ && cluster_.get_stream().is_primary_asynchronous();
   if (!connection_ || connection_->is_idle()) {
@@ -230,10 +230,10 @@ void PrimaryMonitor::track_asynchrony(const PrimarySettings& settings) {
     ++synchronous_check_count_;
     catch_up_lsn_ = settings.flush_lsn;
   }
-  review_catch_up();
+  check_catch_up();
 }
 
-void PrimaryMonitor::review_catch_up() {
+void PrimaryMonitor::check_catch_up() {
   AdapterStream& stream = cluster_.get_stream();
   if (synchronous_check_count_ < kRequiredCheckCount || stream.get_flush_lsn() < catch_up_lsn_ ||
       stream.get_configuration().revision != checked_revision_) {

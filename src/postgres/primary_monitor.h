@@ -48,7 +48,7 @@ class PrimaryMonitor {
   void check_term();
   void refresh_failover_slots(uint64_t server_version_number);
   void track_asynchrony(const PrimarySettings& settings);
-  void review_catch_up();
+  void check_catch_up();
   void set_problems(std::string problems);
 
   ClusterView& cluster_;

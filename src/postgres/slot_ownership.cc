@@ -35,10 +35,10 @@ void SlotOwnership::handle_tick(TimePoint now) {
     return true;
   });
   unverified_bytes_ = 0;
-  for (const Member& replica : replicas) review_replica(replica, now);
+  for (const Member& replica : replicas) check_replica_position(replica, now);
 }
 
-void SlotOwnership::review_replica(const Member& replica, TimePoint now) {
+void SlotOwnership::check_replica_position(const Member& replica, TimePoint now) {
   const std::vector<StandbySession*> sessions = list_sessions(replica.name);
   if (sessions.empty()) return;
   const auto [entry, is_new] = queries_.try_emplace(replica.name);

@@ -37,7 +37,7 @@ class SlotOwnership {
   };
 
   std::vector<StandbySession*> list_sessions(const std::string& replica) const;
-  void review_replica(const Member& replica, TimePoint now);
+  void check_replica_position(const Member& replica, TimePoint now);
   Result<Lsn> parse_flush_lsn(const Result<PqResult>& result) const;
   void handle_answer(const std::string& replica, const Result<Lsn>& flush_lsn);
 

@@ -37,7 +37,7 @@ LogReporter::LogReporter(ClusterClient& client, DataDirectory directory, std::st
       node_(std::move(node)),
       witnesses_(client.get_loop(), {}) {}
 
-void LogReporter::review_log(const Configuration& active) {
+void LogReporter::update_log_report(const Configuration& active) {
   if (!find_member(active.replicas, node_) || client_.get_loop().get_time() < next_review_time_) {
     return;
   }

@@ -13,7 +13,7 @@ class LogReporter {
   LogReporter(ClusterClient& client, DataDirectory directory, std::string node);
 
   /// Ignores failures, so call it repeatedly.
-  void review_log(const Configuration& active);
+  void update_log_report(const Configuration& active);
 
  private:
   Result<LogReport> query_witnesses(const Configuration& active);

@@ -55,7 +55,7 @@ NodeSupervisor::NodeSupervisor(ClusterClient& client, RejoinRequest request,
       publisher_(client, request_.node),
       backoff_(seconds(1), std::chrono::minutes(5), seconds(10)) {}
 
-void NodeSupervisor::review_node() {
+void NodeSupervisor::supervise_node() {
   try {
     observe_and_repair();
   } catch (const filesystem::filesystem_error& error) {
@@ -121,7 +121,7 @@ void NodeSupervisor::observe_and_repair() {
   // A silent witness must not delay the first start.
   if (configuration_ && node.membership != Membership::kManaged &&
       (action.kind != RepairAction::Kind::kStart || start_count_ > 0)) {
-    log_reporter_.review_log(*configuration_);
+    log_reporter_.update_log_report(*configuration_);
   }
   if (action.kind == RepairAction::Kind::kNone || action.kind == RepairAction::Kind::kWait) {
     set_progress(action.reason);
@@ -381,7 +381,7 @@ Status NodeSupervisor::complete_wal() {
 Status NodeSupervisor::wait_for_witness() {
   return client_.wait_until(request_.timeout, [this]() -> Status {
     ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream_record(request_.stream));
-    log_reporter_.review_log(record.active);
+    log_reporter_.update_log_report(record.active);
     RETURN_IF_ERROR(client_.get_stream_status(record.active));
     return {};
   });

@@ -22,7 +22,7 @@ class NodeSupervisor {
                  const std::atomic<TimePoint>& primary_time);
 
   /// Observes the node, makes at most one repair, and waits for the next review.
-  void review_node();
+  void supervise_node();
 
  private:
   void observe_and_repair();

@@ -11,14 +11,14 @@ MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters,
       required_host_(std::move(required_host)),
       on_done_(std::move(on_done)),
       check_tie_(std::move(check_tie)),
-      tie_timer_(loop.create_timer([this] { review_tie(); })) {
+      tie_timer_(loop.create_timer([this] { resolve_tie(); })) {
   for (const Voter& voter : voters_) {
     possible_hosts_.insert(voter.name);
     clients.get_client(voter.address)
         .call(request_, kRequestTimeout,
               lifetime_.guard(std::bind_front(&MarkPoll::handle_response, this, voter)));
   }
-  loop.defer(lifetime_.guard([this] { review_votes(); }));
+  loop.defer(lifetime_.guard([this] { evaluate_votes(); }));
 }
 
 void MarkPoll::handle_response(const Voter& voter, Result<CheckMarkResponse> response) {
@@ -44,10 +44,10 @@ void MarkPoll::handle_response(const Voter& voter, Result<CheckMarkResponse> res
     possible_hosts_.erase(host);
     failures_.push_back(fmt::format("{} ({})", host, response.error().message));
   }
-  review_votes();
+  evaluate_votes();
 }
 
-void MarkPoll::review_votes() {
+void MarkPoll::evaluate_votes() {
   if (count_votes(voters_, possible_hosts_) == VoteShare::kMinority) {
     return finish(make_error(ErrorCode::kUnavailable,
                              "log hosts with more than half of the votes do not answer, so a "
@@ -68,11 +68,11 @@ void MarkPoll::review_votes() {
   const VoteShare share = count_votes(voters_, agreeing_hosts_);
   if (share == VoteShare::kMinority) return;
   if (share == VoteShare::kMajority) return finish({});
-  if (agreeing_hosts_ == possible_hosts_) return review_tie();
+  if (agreeing_hosts_ == possible_hosts_) return resolve_tie();
   if (!tie_timer_->is_started()) tie_timer_->start(kTieTimeout);
 }
 
-void MarkPoll::review_tie() {
+void MarkPoll::resolve_tie() {
   if (!check_tie_ || holds_majority(voters_, agreeing_hosts_)) return finish({});
   if (std::exchange(is_tie_checked_, true)) return;
   // The handler can destroy the poll, and with it check_tie_.
@@ -80,7 +80,7 @@ void MarkPoll::review_tie() {
   check_tie(lifetime_.guard([this](bool is_accepted) {
     if (is_accepted) return finish({});
     is_tie_refused_ = true;
-    review_votes();
+    evaluate_votes();
   }));
 }
 

@@ -26,8 +26,8 @@ class MarkPoll {
 
  private:
   void handle_response(const Voter& voter, Result<CheckMarkResponse> response);
-  void review_votes();
-  void review_tie();
+  void evaluate_votes();
+  void resolve_tie();
   void finish(const Status& status);
 
   const std::vector<Voter> voters_;

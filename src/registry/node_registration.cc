@@ -30,7 +30,7 @@ NodeRegistration::NodeRegistration(EventLoop& loop, Registry& registry, RpcServe
       value_(encode_record(record_)),
       process_id_(loop.generate_random()),
       on_refused_(std::move(on_refused)),
-      retry_timer_(loop.create_timer([this] { review_entry(); })) {
+      retry_timer_(loop.create_timer([this] { reconcile_entry(); })) {
   server.add_request_handler<GetProcessIdentity>(
       [identity = ProcessIdentity{record_.name, process_id_}](
           const Identity&, const GetProcessIdentity&, const Callback<ProcessIdentity>& reply) {
@@ -43,13 +43,13 @@ NodeRegistration::NodeRegistration(EventLoop& loop, Registry& registry, RpcServe
 void NodeRegistration::receive_entries(const std::vector<RegistryEntry>& entries) {
   if (!on_refused_) return;
   if (!entries.empty()) entry_ = entries.back().revision == 0 ? RegistryEntry{} : entries.back();
-  review_lifetime_.reset();
+  reconcile_lifetime_.reset();
   probe_client_.reset();
   retry_timer_->cancel();
-  review_entry();
+  reconcile_entry();
 }
 
-void NodeRegistration::review_entry() {
+void NodeRegistration::reconcile_entry() {
   has_registered_ |= replaced_entry_ && is_registered();
   if (has_registered_ && is_registered()) return last_failure_.clear();
   const Result<NodeRecord> holder = decode_record<NodeRecord>(entry_.value);
@@ -81,7 +81,7 @@ void NodeRegistration::check_stream_membership(const NodeRecord& holder) {
     probe_holder(holder);
   };
   registry_.read(kStreamKeyPrefix + holder.stream, Registry::Match::kKey,
-                 review_lifetime_.guard(on_read));
+                 reconcile_lifetime_.guard(on_read));
 }
 
 /// Also probes this process's own address, which a copy of its machine advertises too.
@@ -106,7 +106,7 @@ void NodeRegistration::write_record() {
   }
   if (!has_registered_) replaced_entry_ = entry_;
   registry_.write({key_, value_, entry_.revision},
-                  review_lifetime_.guard([this](const Result<int64_t>& revision) {
+                  reconcile_lifetime_.guard([this](const Result<int64_t>& revision) {
                     if (!revision) schedule_retry(revision.error());
                   }));
 }

@@ -22,7 +22,7 @@ class NodeRegistration {
 
  private:
   void receive_entries(const std::vector<RegistryEntry>& entries);
-  void review_entry();
+  void reconcile_entry();
   void check_stream_membership(const NodeRecord& holder);
   void probe_holder(const NodeRecord& holder);
   void write_record();
@@ -47,7 +47,7 @@ class NodeRegistration {
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<RegistryWatch> watch_;
   /// Ends when entry_ changes.
-  Lifetime review_lifetime_;
+  Lifetime reconcile_lifetime_;
 };
 
 }  // namespace walwitness

@@ -38,8 +38,8 @@ SLOT_FAULTS += [
     ("race_slot_commands", "remove", "remove"),
     ("race_slot_commands", "remove", "resync"),
     ("race_slot_commands", "resync", "resync"),
-    ("give_up_last_replica", "remove"),
-    ("give_up_last_replica", "resync"),
+    ("drop_last_replica", "remove"),
+    ("drop_last_replica", "resync"),
     ("deactivate_all_slots",),
 ]
 JOURNAL_FAULTS = [
@@ -307,7 +307,7 @@ class RetentionFaultInjector(FaultInjector):
         self.replace_primary(contextlib.ExitStack())
         self.restore_replicas()
 
-    def give_up_last_replica(self, command):
+    def drop_last_replica(self, command):
         with self.disconnect_nodes(self.replicas[1]):
             time.sleep(SILENCE_SECONDS)
             assert not self.run_slot_command(command, self.replica), "last_replica_removed"

@@ -16,7 +16,7 @@ from postgres_rejoin import run_rejoin
 
 LOCK_WAITER_QUERY = """SELECT pid FROM pg_stat_activity
     WHERE application_name = 'walwitness_control'
-    AND (wait_event = 'advisory' OR query ~ 'has_rival' AND wait_event = 'PgSleep')"""
+    AND (wait_event = 'advisory' OR query ~ 'has_other_holder' AND wait_event = 'PgSleep')"""
 
 
 @contextlib.contextmanager

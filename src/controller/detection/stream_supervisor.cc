@@ -142,10 +142,10 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
   }
   asynchrony_tracker_.record_report(stream.record.active, host, status);
   if (reconfiguration_ || request_time < record_time_) return;
-  maintenance_.review_report(stream, host, status);
+  maintenance_.handle_report(stream, host, status);
 }
 
-bool StreamSupervisor::review_stream(const StoredStream& stream) {
+bool StreamSupervisor::supervise_stream(const StoredStream& stream) {
   is_ticket_requested_ = false;
   const bool is_unsettled = act_on_observations(stream);
   if (!reconfiguration_ && !is_ticket_requested_) ticket_.reset();
@@ -167,22 +167,22 @@ bool StreamSupervisor::act_on_observations(const StoredStream& stream) {
   if (reconfiguration_ && reconfiguration_->may_claim_term()) return false;
   log_activation(stream.record);
   if (stream.record.pending || stream.record.active.term == Term{}) {
-    review_pending(stream);
+    replace_abandoned_claim(stream);
     return true;
   }
-  if (review_promotion_requests(stream)) return true;
+  if (handle_promotion_requests(stream)) return true;
   maintenance_.update_addresses(stream);
   const HostContact host = supervision_.get_contact(leading_witness_.name);
   const bool is_suspected = detector_.is_suspected(host);
-  if (is_suspected) review_health(stream, host);
+  if (is_suspected) handle_failures(stream, host);
   if (reconfiguration_ && reconfiguration_->may_claim_term()) return true;
-  if (review_witnesses(stream) || is_suspected) return true;
+  if (maintain_witnesses(stream) || is_suspected) return true;
   are_replicas_contacted_ = false;
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout)
     ineffective_term_count_ = 0;
-  review_latency(stream);
-  if (!reconfiguration_) review_placement(stream);
-  if (!reconfiguration_) review_load(stream);
+  replace_slow_witness(stream);
+  if (!reconfiguration_) improve_placement(stream);
+  if (!reconfiguration_) balance_load(stream);
   return maintenance_.has_work();
 }
 
@@ -195,14 +195,14 @@ void StreamSupervisor::log_activation(const StreamRecord& record) {
            record.activation_summary);
 }
 
-void StreamSupervisor::review_pending(const StoredStream& stream) {
+void StreamSupervisor::replace_abandoned_claim(const StoredStream& stream) {
   const StreamRecord& record = stream.record;
   const bool is_unclaimed = record.active.term == Term{} && record.creation_revision == 0;
   const Duration timeout =
       supervision_.context.options.pending_timeout * (is_unclaimed ? kUnclaimedTimeoutFactor : 1);
   const bool is_own = record.pending && record.pending->attempt_id == own_attempt_id_;
   if (is_own || get_time() - record_time_ >= timeout) {
-    if (!review_promotion_requests(stream)) start_reconfiguration(stream, {Cause::kUnfinished});
+    if (!handle_promotion_requests(stream)) start_reconfiguration(stream, {Cause::kUnfinished});
     return;
   }
   // Another process renews its claim while it waits for a primary that has failed meanwhile.
@@ -220,7 +220,7 @@ void StreamSupervisor::review_pending(const StoredStream& stream) {
 }
 
 /// The attempt checks that the cluster manager has elected the node.
-bool StreamSupervisor::review_promotion_requests(const StoredStream& stream) {
+bool StreamSupervisor::handle_promotion_requests(const StoredStream& stream) {
   const Configuration& active = stream.record.active;
   if (!supervision_.may_act || !has_external_leader(active)) return false;
   for (const Member& node : list_database_nodes(active)) {
@@ -237,7 +237,7 @@ bool StreamSupervisor::review_promotion_requests(const StoredStream& stream) {
   return false;
 }
 
-void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
+void StreamSupervisor::handle_failures(const StoredStream& stream, HostContact host) {
   const Configuration& active = stream.record.active;
   update_setup_load(active);
   const bool is_committing =
@@ -262,7 +262,7 @@ void StreamSupervisor::review_health(const StoredStream& stream, HostContact hos
   }
 }
 
-bool StreamSupervisor::review_witnesses(const StoredStream& stream) {
+bool StreamSupervisor::maintain_witnesses(const StoredStream& stream) {
   if (!supervision_.may_act) return false;
   if (witness_policy_.is_change_stuck() && !reconfiguration_) {
     start_reconfiguration(stream, {Cause::kUnfinished});
@@ -284,7 +284,7 @@ bool StreamSupervisor::review_witnesses(const StoredStream& stream) {
 }
 
 /// Replaces a slow witness like a silent one, so that no step waits for its disk.
-void StreamSupervisor::review_latency(const StoredStream& stream) {
+void StreamSupervisor::replace_slow_witness(const StoredStream& stream) {
   const Configuration& active = stream.record.active;
   if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled ||
       !active.mirrors.empty() || !placement_backoff_.is_ready(get_time())) {
@@ -305,7 +305,7 @@ void StreamSupervisor::review_latency(const StoredStream& stream) {
   if (reconfiguration_) cluster.reserve_host(active.stream, *target);
 }
 
-void StreamSupervisor::review_placement(const StoredStream& stream) {
+void StreamSupervisor::improve_placement(const StoredStream& stream) {
   if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled ||
       !placement_backoff_.is_ready(get_time())) {
     return;
@@ -346,11 +346,11 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
   }
 }
 
-void StreamSupervisor::review_load(const StoredStream& stream) {
+void StreamSupervisor::balance_load(const StoredStream& stream) {
   if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled) return;
   const Configuration& active = stream.record.active;
   for (const Member& witness : list_witnesses(active)) {
-    const std::optional<std::string> target = supervision_.load_balancer.review_stream(
+    const std::optional<std::string> target = supervision_.load_balancer.choose_target_host(
         supervision_.cluster, active, witness.name, get_time());
     if (!target) continue;
     return start_witness_change(stream,

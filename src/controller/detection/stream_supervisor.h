@@ -23,7 +23,7 @@ class StreamSupervisor {
   void restart_observation(const StoredStream& stream);
 
   /// Acts on what is known. Returns true if time alone can make further action necessary.
-  bool review_stream(const StoredStream& stream);
+  bool supervise_stream(const StoredStream& stream);
 
  private:
   bool act_on_observations(const StoredStream& stream);
@@ -32,15 +32,15 @@ class StreamSupervisor {
   void update_setup_load(const Configuration& active);
   /// Logs a term that a command or another controller has activated.
   void log_activation(const StreamRecord& record);
-  void review_pending(const StoredStream& stream);
+  void replace_abandoned_claim(const StoredStream& stream);
   /// Returns true if it has started an attempt for a PromotionRequest.
-  bool review_promotion_requests(const StoredStream& stream);
-  void review_health(const StoredStream& stream, HostContact host);
+  bool handle_promotion_requests(const StoredStream& stream);
+  void handle_failures(const StoredStream& stream, HostContact host);
   /// Returns true if a change of witnesses runs or is due.
-  bool review_witnesses(const StoredStream& stream);
-  void review_latency(const StoredStream& stream);
-  void review_placement(const StoredStream& stream);
-  void review_load(const StoredStream& stream);
+  bool maintain_witnesses(const StoredStream& stream);
+  void replace_slow_witness(const StoredStream& stream);
+  void improve_placement(const StoredStream& stream);
+  void balance_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);
   void contact_replicas(const Configuration& active);
   void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis);

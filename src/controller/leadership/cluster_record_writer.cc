@@ -11,7 +11,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
-void ClusterRecordWriter::review_record() {
+void ClusterRecordWriter::update_record() {
   if (context_.loop.get_time() < next_write_time_) return;
   const ClusterRecord& stored = cluster_.get_cluster_record();
   ClusterRecord record = stored;

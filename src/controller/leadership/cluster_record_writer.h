@@ -12,7 +12,7 @@ class ClusterRecordWriter {
       : context_(context), cluster_(cluster) {}
 
   /// The leader calls this periodically, while no rollback is reported.
-  void review_record();
+  void update_record();
 
  private:
   bool can_assign_cluster_id() const;

@@ -21,27 +21,27 @@ ContinuityMonitor::ContinuityMonitor(const ControlContext& context, ClusterState
     : context_(context),
       cluster_(cluster),
       is_leader_(is_leader),
-      review_timer_(context.loop.create_timer([this] { list_processes(); })) {
-  review_timer_->start(kRecordPollInterval);
+      check_timer_(context.loop.create_timer([this] { list_processes(); })) {
+  check_timer_->start(kRecordPollInterval);
 }
 
 void ContinuityMonitor::list_processes() {
   // The leader creates the record.
-  if (cluster_.get_cluster_entry().revision == 0) return review_timer_->start(kRecordPollInterval);
+  if (cluster_.get_cluster_entry().revision == 0) return check_timer_->start(kRecordPollInterval);
   context_.registry.list_process_ids(
-      {}, lifetime_.guard(std::bind_front(&ContinuityMonitor::review_processes, this)));
+      {}, lifetime_.guard(std::bind_front(&ContinuityMonitor::check_continuity, this)));
 }
 
-void ContinuityMonitor::schedule_review() {
-  review_timer_->start(kReviewInterval);
+void ContinuityMonitor::schedule_check() {
+  check_timer_->start(kReviewInterval);
 }
 
-void ContinuityMonitor::review_processes(const std::vector<uint64_t>& process_ids) {
+void ContinuityMonitor::check_continuity(const std::vector<uint64_t>& process_ids) {
   entry_ = cluster_.get_cluster_entry();
   record_ = cluster_.get_cluster_record();
   is_continuous_ = is_store_continuous(record_, process_ids);
   cluster_.set_store_restarted(!is_continuous_);
-  if (process_ids.empty()) return schedule_review();
+  if (process_ids.empty()) return schedule_check();
   has_enough_votes_ = true;
   if (is_continuous_ || !is_store_continuous({.process_ids = running_ids_}, process_ids)) {
     confirmed_streams_.clear();
@@ -63,7 +63,7 @@ void ContinuityMonitor::list_marks() {
     // The records are read last, so only a rollback can leave one below a mark.
     context_.registry.read(kStreamKeyPrefix, Registry::Match::kPrefix,
                            lifetime_.guard([this](const auto& entries) {
-                             entries ? compare_marks(*entries) : schedule_review();
+                             entries ? compare_marks(*entries) : schedule_check();
                            }));
   };
   outstanding_count_ = 1;
@@ -96,7 +96,7 @@ void ContinuityMonitor::compare_marks(const std::vector<RegistryEntry>& entries)
   std::set<std::string> hosts;
   std::set<std::string> intact_hosts;
   for (const auto& [host, listing] : listings_) {
-    if (std::ranges::any_of(listing.marks, shows_rollback)) return schedule_review();
+    if (std::ranges::any_of(listing.marks, shows_rollback)) return schedule_check();
     hosts.insert(host);
     if (listing.voters) intact_hosts.insert(host);
   }
@@ -149,12 +149,12 @@ void ContinuityMonitor::start_probes() {
     cluster_.refresh_addresses(active);
     probes_[name] = std::make_unique<StatusCollector>(
         context_, cluster_, active, std::set<std::string>{},
-        std::bind_front(&ContinuityMonitor::review_probe, this, stream->record));
+        std::bind_front(&ContinuityMonitor::confirm_probed_record, this, stream->record));
   }
   if (probes_.empty()) write_record();
 }
 
-void ContinuityMonitor::review_probe(const StreamRecord& record) {
+void ContinuityMonitor::confirm_probed_record(const StreamRecord& record) {
   const std::string& name = record.active.stream;
   const StatusCollector& probe = *probes_.at(name);
   if (check_later_terms_visible(record.active, probe.get_snapshot(), has_former_majority_) &&
@@ -171,14 +171,14 @@ void ContinuityMonitor::review_probe(const StreamRecord& record) {
 void ContinuityMonitor::write_record() {
   if (!has_enough_votes_ || record_ == decode_cluster_entry(entry_) ||
       !cluster_.check_no_rollback()) {
-    return schedule_review();
+    return schedule_check();
   }
   context_.registry.write(
       {.key = kClusterKey, .value = encode_record(record_), .expected_value = entry_.value},
       lifetime_.guard([this](const Result<int64_t>& revision) {
         if (revision) cluster_.set_store_restarted(false);
         if (!revision) log_debug("cannot write {}: {}", kClusterKey, revision.error());
-        schedule_review();
+        schedule_check();
       }));
 }
 

@@ -18,16 +18,16 @@ class ContinuityMonitor {
 
  private:
   void list_processes();
-  void review_processes(const std::vector<uint64_t>& process_ids);
+  void check_continuity(const std::vector<uint64_t>& process_ids);
   void list_marks();
   void compare_marks(const std::vector<RegistryEntry>& entries);
   /// Of the registry, and those that an answering host remembers.
   std::vector<Voter> list_former_voters() const;
   void probe_streams();
   void start_probes();
-  void review_probe(const StreamRecord& record);
+  void confirm_probed_record(const StreamRecord& record);
   void write_record();
-  void schedule_review();
+  void schedule_check();
 
   ControlContext context_;
   ClusterState& cluster_;
@@ -48,7 +48,7 @@ class ContinuityMonitor {
   size_t outstanding_count_ = 0;
   std::vector<std::string> unprobed_streams_;
   std::map<std::string, std::unique_ptr<StatusCollector>> probes_;
-  std::unique_ptr<Timer> review_timer_;
+  std::unique_ptr<Timer> check_timer_;
   Lifetime lifetime_;
 };
 

@@ -24,7 +24,7 @@ void OffloadRecorder::record_host_status(const HostStatus& host) {
                                                     status.needed_lsn};
     } else if (active.witness.name == host.name && !stream->record.pending &&
                status.term == active.term && status.revision == active.revision) {
-      review_stream(*stream, status, host.object_store_id != 0);
+      update_record(*stream, status, host.object_store_id != 0);
     }
   }
 }
@@ -43,7 +43,7 @@ Lsn OffloadRecorder::find_needed_lsn(const Configuration& active, const StreamSt
   return needed_lsn;
 }
 
-void OffloadRecorder::review_stream(const StoredStream& stream, const StreamStatus& status,
+void OffloadRecorder::update_record(const StoredStream& stream, const StreamStatus& status,
                                     bool has_store) {
   const Configuration& active = stream.record.active;
   StreamState& state = streams_[active.stream];

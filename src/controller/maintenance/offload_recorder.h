@@ -31,7 +31,7 @@ class OffloadRecorder {
     TimePoint next_write_time;
   };
 
-  void review_stream(const StoredStream& stream, const StreamStatus& status, bool has_store);
+  void update_record(const StoredStream& stream, const StreamStatus& status, bool has_store);
   /// Returns the lowest position that a listed witness needs, or 0 if one has not reported.
   static Lsn find_needed_lsn(const Configuration& active, const StreamStatus& owner,
                              const StreamState& state);

@@ -32,7 +32,7 @@ void StreamMaintenance::restart() {
   resend_backoff_.record_event(supervision_.context.loop.get_time());
 }
 
-void StreamMaintenance::review_report(const StoredStream& stream, const std::string& host,
+void StreamMaintenance::handle_report(const StoredStream& stream, const std::string& host,
                                       const StreamStatus* status) {
   const Configuration& active = stream.record.active;
   if (!supervision_.may_act || stream.record.pending) return;

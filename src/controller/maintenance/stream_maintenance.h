@@ -17,7 +17,7 @@ class StreamMaintenance {
   /// Call it when the active configuration has changed.
   void restart();
   /// `status` is nullptr if the listed witness `host` did not list the stream.
-  void review_report(const StoredStream& stream, const std::string& host,
+  void handle_report(const StoredStream& stream, const std::string& host,
                      const StreamStatus* status);
   /// Call it if a member's NodeRecord may have changed.
   void mark_addresses_changed() { may_addresses_differ_ = true; }

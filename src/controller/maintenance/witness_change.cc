@@ -50,7 +50,7 @@ void WitnessChange::apply_event(const event::TimerExpired&) {
 void WitnessChange::apply_event(event::SnapshotChanged& event) {
   snapshot_ = std::move(event.snapshot);
   if (get_step() == Step::kProbe) {
-    if (event.is_complete) review_probe();
+    if (event.is_complete) choose_change();
     return;
   }
   if (has_superseded_term()) {
@@ -58,8 +58,8 @@ void WitnessChange::apply_event(event::SnapshotChanged& event) {
   }
   std::erase_if(awaited_nodes_,
                 [&](const auto& name) { return snapshot_.witnesses.contains(name); });
-  if (get_step() == Step::kAdopt) return review_adoption();
-  get_step() == Step::kCatchUp ? review_catch_up() : review_confirmation();
+  if (get_step() == Step::kAdopt) return check_adoption();
+  get_step() == Step::kCatchUp ? check_catch_up() : check_confirmation();
 }
 
 void WitnessChange::choose_step() {
@@ -100,7 +100,7 @@ bool WitnessChange::needs_addition() const {
   return request_.may_place && list_witnesses(base_).size() - removed_count < base_.witness_count;
 }
 
-void WitnessChange::review_probe() {
+void WitnessChange::choose_change() {
   if (const Status status = check_record_current(record_, snapshot_); !status) {
     return fail(status.error());
   }
@@ -340,7 +340,7 @@ void WitnessChange::set_poll_timer() {
 
 /// A seal can ignore a witness without log only while it is joining. So one that does not serve
 /// stays in that state, until a new term drops it.
-void WitnessChange::review_adoption() {
+void WitnessChange::check_adoption() {
   if (!awaited_nodes_.empty() || is_timer_started_) return;
   for (const Member& witness : list_witnesses(base_)) {
     if (witness.state != WitnessState::kJoining || find_serving_status(witness)) continue;
@@ -356,7 +356,7 @@ void WitnessChange::review_adoption() {
 }
 
 /// A witness has caught up when it holds what any had one poll earlier.
-void WitnessChange::review_catch_up() {
+void WitnessChange::check_catch_up() {
   if (!awaited_nodes_.empty() || is_timer_started_) return;
   Lsn highest_lsn;
   bool is_any_serving = false;
@@ -427,7 +427,7 @@ void WitnessChange::apply_event(const event::PrimaryFenced& event) {
   poll_witnesses();
 }
 
-void WitnessChange::review_confirmation() {
+void WitnessChange::check_confirmation() {
   const Member& owner = base_.witness;
   // An owner that runs hands over its final slots, and the preferred witness takes them.
   const bool is_handover = owner.state == WitnessState::kLeaving &&

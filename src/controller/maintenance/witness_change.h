@@ -34,7 +34,7 @@ class WitnessChange final : public Procedure {
 
   void choose_step();
   bool needs_addition() const;
-  void review_probe();
+  void choose_change();
   Status check_addition() const;
   void start_precopy();
   /// `next_step` is kJoin or kLeave.
@@ -43,12 +43,12 @@ class WitnessChange final : public Procedure {
   void start_edit(Step step, const std::function<void(StreamRecord&)>& change);
   void poll_witnesses();
   void set_poll_timer();
-  void review_adoption();
-  void review_catch_up();
+  void check_adoption();
+  void check_catch_up();
   void abandon_catch_up(Error error);
   /// Makes the change remove the host that it has added, and then fail with `error`.
   void undo_addition(Error error);
-  void review_confirmation();
+  void check_confirmation();
   void start_drop(const std::string& successor);
 
   /// Returns nullptr unless the last probe shows the witness serving.

@@ -8,9 +8,10 @@
 
 namespace walwitness {
 
-std::optional<std::string> LoadBalancer::review_stream(const ClusterState& cluster,
-                                                       const Configuration& active,
-                                                       const std::string& host, TimePoint now) {
+std::optional<std::string> LoadBalancer::choose_target_host(const ClusterState& cluster,
+                                                            const Configuration& active,
+                                                            const std::string& host,
+                                                            TimePoint now) {
   const HostState& source = cluster.get_hosts().at(host);
   if (!source.node || source.write_rate <= source.node->max_write_rate) {
     overloads_.erase(host);

@@ -15,8 +15,9 @@ class LoadBalancer {
 
   /// Call it after each report of the stream's witness `host`. Returns the host that should replace
   /// it now, once.
-  std::optional<std::string> review_stream(const ClusterState& cluster, const Configuration& active,
-                                           const std::string& host, TimePoint now);
+  std::optional<std::string> choose_target_host(const ClusterState& cluster,
+                                                const Configuration& active,
+                                                const std::string& host, TimePoint now);
 
  private:
   struct Overload {

@@ -100,7 +100,7 @@ void NodeSurvey::probe_database(const Probe& probe, Duration timeout, bool is_qu
     if (!is_queued) return count_probe();
     --running_login_count_;
     start_queued_probes();
-    if (has_round_ended_) review_end();
+    if (has_round_ended_) finish_round_if_complete();
   };
   context_.nodes.get_database_status(*probe.active, probe.node, timeout,
                                      lifetime_.guard(on_status));
@@ -126,10 +126,10 @@ void NodeSurvey::count_probe() {
 
 void NodeSurvey::end_round() {
   has_round_ended_ = true;
-  review_end();
+  finish_round_if_complete();
 }
 
-void NodeSurvey::review_end() {
+void NodeSurvey::finish_round_if_complete() {
   // Refused probes end a round before any node for the next control login is known.
   if (!control_probe_ && running_login_count_ > 0) return;
   const bool may_double =

@@ -44,7 +44,7 @@ class NodeSurvey {
   void start_control_login();
   void count_probe();
   void end_round();
-  void review_end();
+  void finish_round_if_complete();
 
   ControlContext context_;
   ClusterState& cluster_;

@@ -118,7 +118,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
                            get_reserved_timeline(configuration_) != 0);
     // The primary can archive log that it has not sent, and that a promotion then drops.
     plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
-    review_missing_segment(listing);
+    handle_missing_segment(listing);
     renew_barrier(listing);
     if (listing.archiver_pid && plan_.should_wake_archiver) {
       plan_.commands.push_back(fmt::format("kill -USR1 {}", *listing.archiver_pid));
@@ -144,7 +144,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     }
   }
 
-  void review_missing_segment(const ArchiveListing& listing) {
+  void handle_missing_segment(const ArchiveListing& listing) {
     const std::string name = plan_.copies.empty() ? "" : plan_.copies.front().name;
     if (awaited_segment_.name != name) awaited_segment_ = {name, start_time_};
     if (name.empty() || start_time_ - awaited_segment_.first_time < kMissingSegmentTimeout) return;

@@ -16,7 +16,7 @@ DECLARE
   first_key CONSTANT bigint := 8602275989016047219;
   attempt_count int := 0;
   has_key bool;
-  has_rival bool;
+  has_other_holder bool;
 BEGIN LOOP
   has_key := pg_try_advisory_lock(first_key);
   IF NOT has_key AND attempt_count >= 20 THEN
@@ -33,9 +33,9 @@ BEGIN LOOP
   SELECT bool_or(CASE WHEN is_control THEN granted
       WHEN objid::bigint = first_key & 4294967295 AND is_local AND NOT has_key
         THEN pg_terminate_backend(pid) IS NULL END)
-    INTO has_rival FROM sessions;
-  EXIT WHEN has_key AND has_rival IS NOT TRUE;
-  IF has_rival IS NOT TRUE THEN attempt_count := attempt_count + 1; END IF;
+    INTO has_other_holder FROM sessions;
+  EXIT WHEN has_key AND has_other_holder IS NOT TRUE;
+  IF has_other_holder IS NOT TRUE THEN attempt_count := attempt_count + 1; END IF;
   PERFORM pg_advisory_unlock_all(), pg_stat_clear_snapshot(), pg_sleep(0.001 + random() * 0.004);
 END LOOP; PERFORM pg_stat_clear_snapshot(); END $$; )";
 

@@ -26,9 +26,9 @@ void PatroniSupervisor::start_round(const Configuration& configuration,
         elections_.try_emplace(configuration.stream, Election{loop_.get_time()}).first->second;
     if (!cluster->leader.empty()) {
       election = {loop_.get_time(), cluster->leader};
-      return review_leader(configuration, *cluster, on_done);
+      return check_leader(configuration, *cluster, on_done);
     }
-    if (!cluster->is_paused) return review_election(configuration, *cluster, on_done);
+    if (!cluster->is_paused) return check_election(configuration, *cluster, on_done);
     election.progress_time = loop_.get_time();
     on_done({});
   };
@@ -51,9 +51,8 @@ void PatroniSupervisor::update_witness_member(const Configuration& configuration
 /// Patroni runs no hook on a node that already is a primary, and 3.0.2 even lets one that wakes
 /// overwrite the leader key. The hook activates a term before Patroni promotes its node, so the
 /// record must be read after Patroni's keys.
-void PatroniSupervisor::review_leader(const Configuration& configuration,
-                                      const PatroniCluster& cluster,
-                                      const Callback<void>& on_done) {
+void PatroniSupervisor::check_leader(const Configuration& configuration,
+                                     const PatroniCluster& cluster, const Callback<void>& on_done) {
   const auto leader = cluster.members.find(cluster.leader);
   if (cluster.leader == configuration.primary.name || leader == cluster.members.end() ||
       !leader->second.is_primary) {
@@ -86,9 +85,9 @@ void PatroniSupervisor::remove_leader(const Configuration& configuration,
 
 /// Every member defers to the one with the longest log, even if that node's hook fails each time.
 /// The hook completes any usable node's log, so each is named in turn.
-void PatroniSupervisor::review_election(const Configuration& configuration,
-                                        const PatroniCluster& cluster,
-                                        const Callback<void>& on_done) {
+void PatroniSupervisor::check_election(const Configuration& configuration,
+                                       const PatroniCluster& cluster,
+                                       const Callback<void>& on_done) {
   Election& election = elections_.at(configuration.stream);
   if (loop_.get_time() - election.progress_time < cluster.loop_wait + kElectionTimeout) {
     return on_done({});

@@ -22,12 +22,12 @@ class PatroniSupervisor {
   };
 
   void update_witness_member(const Configuration& configuration);
-  void review_leader(const Configuration& configuration, const PatroniCluster& cluster,
-                     const Callback<void>& on_done);
+  void check_leader(const Configuration& configuration, const PatroniCluster& cluster,
+                    const Callback<void>& on_done);
   void remove_leader(const Configuration& configuration, const PatroniCluster& cluster,
                      const Callback<void>& on_done);
-  void review_election(const Configuration& configuration, const PatroniCluster& cluster,
-                       const Callback<void>& on_done);
+  void check_election(const Configuration& configuration, const PatroniCluster& cluster,
+                      const Callback<void>& on_done);
   /// Writes the failover key, unless it has changed since `cluster` was read.
   void request_failover(const Configuration& configuration, const PatroniCluster& cluster,
                         const std::string& candidate, const Callback<void>& on_done);

@@ -42,8 +42,8 @@ void repeat_after_interval(const OperationContext& context, const Configuration&
 }
 
 /// `is_running` means that the demoted node has not begun its shutdown.
-void review_receiver(const OperationContext& context, const Configuration& configuration,
-                     bool is_running, const StateHandler& on_done) {
+void check_receiver(const OperationContext& context, const Configuration& configuration,
+                    bool is_running, const StateHandler& on_done) {
   NodeSession& session = context.session;
   session.run_query(std::string(kReceiverQuery), [=, &session](const PqResult& result) {
     const bool is_streaming = result.get_text(0, 0) == "t";
@@ -69,7 +69,7 @@ void receive_final_log(const OperationContext& context, const Configuration& con
     NodeSession& session = context.session;
     if (!peer && peer.error().code == ErrorCode::kTimeout) return session.read_state(on_done);
     // A server that is shutting down refuses connections, and keeps its WAL senders.
-    if (!peer) return review_receiver(context, configuration, /*is_running=*/false, on_done);
+    if (!peer) return check_receiver(context, configuration, /*is_running=*/false, on_done);
     if (!is_awaiting_demotion(configuration, source.name, *peer) ||
         peer->metadata.timeline != state.metadata.timeline) {
       return session.read_state(on_done);
@@ -79,7 +79,7 @@ void receive_final_log(const OperationContext& context, const Configuration& con
                      make_database_source(configuration, source), state);
     if (!repoint) return session.fail(repoint.error());
     if (repoint->empty()) {
-      return review_receiver(context, configuration, /*is_running=*/true, on_done);
+      return check_receiver(context, configuration, /*is_running=*/true, on_done);
     }
     Statements statements = plan_log_marker(/*has_unverified_log=*/true);
     statements.insert(statements.end(), repoint->begin(), repoint->end());

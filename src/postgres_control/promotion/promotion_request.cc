@@ -20,7 +20,8 @@ class PromotionRequester {
     extend_deadline();
     for (;; client_.sleep_for(kPollInterval)) {
       const Result<StreamRecord> record = client_.read_stream_record(stream_);
-      const Result<bool> is_prepared = record ? review_record(*record) : make_error(record.error());
+      const Result<bool> is_prepared =
+          record ? check_activation(*record) : make_error(record.error());
       if (is_prepared && *is_prepared) return record->active;
       if (!is_prepared && (!is_transient(is_prepared.error()) || get_time() >= deadline_)) {
         return make_error(is_prepared.error());
@@ -34,7 +35,7 @@ class PromotionRequester {
   void extend_deadline() { deadline_ = get_time() + client_.get_retry_timeout(); }
 
   /// Returns true once the cluster manager may promote the node.
-  Result<bool> review_record(const StreamRecord& record) {
+  Result<bool> check_activation(const StreamRecord& record) {
     const Configuration& active = record.active;
     ASSIGN_OR_RETURN(const Member node, find_node(active));
     if (!first_term_) first_term_ = active.term;

@@ -129,7 +129,7 @@ void ReadinessCheck::read_fingerprint(const NodeState& state) {
     // The slot synchronization worker has ended. The postmaster starts it again only when an event
     // wakes it, such as the end of a session, and otherwise sleeps for a minute.
     if (result.get_text(0, 3) == "t") session_->close_at_end();
-    review_postmaster(parse_process_sample(result.get_text(0, 4).c_str()), [this, result] {
+    check_postmaster(parse_process_sample(result.get_text(0, 4).c_str()), [this, result] {
       // Whether a promotion keeps the logical slots depends on more than the fingerprint covers.
       if (result.get_text(0, 1) == "logical") return read_settings();
       if (result.get_text(0, 2) == "t") refresh_failover_slots(/*should_update_copies=*/false);
@@ -142,7 +142,7 @@ void ReadinessCheck::read_fingerprint(const NodeState& state) {
 /// An open session does not need the postmaster, but a promotion and the witness's login do. One
 /// that neither sleeps in its loop nor starts processes may hang, which the full check's login then
 /// decides.
-void ReadinessCheck::review_postmaster(const ProcessSample& first, const Task& on_done) {
+void ReadinessCheck::check_postmaster(const ProcessSample& first, const Task& on_done) {
   if (first.is_idle || first.work_count == 0) return on_done();
   session_->run_after(kPostmasterSampleInterval, [=, this] {
     const std::string query =

@@ -36,7 +36,7 @@ class ReadinessCheck {
   void open_session();
   void handle_state(const NodeState& state);
   void read_fingerprint(const NodeState& state);
-  void review_postmaster(const ProcessSample& first, const Task& on_done);
+  void check_postmaster(const ProcessSample& first, const Task& on_done);
   void read_settings();
   void plan_steps(const NodeState& state);
   void plan_tablespace_markers();

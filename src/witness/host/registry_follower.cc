@@ -39,7 +39,7 @@ void RegistryFollower::receive_entries(ClusterBinding& binding,
   rollback_detector_->set_cluster_id_missing(binding.get_cluster_id() != 0 &&
                                              registry_cluster_id_ == 0);
   rollback_detector_->set_enabled(status.has_value());
-  rollback_detector_->schedule_review();
+  rollback_detector_->schedule_check();
   if (std::exchange(is_own_cluster_, status.has_value()) != status.has_value()) on_checked_(status);
 }
 

@@ -41,10 +41,10 @@ RollbackDetector::RollbackDetector(EventLoop& loop, Registry& registry, MarkStor
     : registry_(registry),
       store_(store),
       host_(std::move(host)),
-      review_timer_(loop.create_timer([this] { review_marks(); })),
+      check_timer_(loop.create_timer([this] { check_marks(); })),
       recheck_timer_(loop.create_timer([this] {
         may_have_report_ = true;
-        schedule_review();
+        schedule_check();
       })) {}
 
 void RollbackDetector::observe_record(const std::string& stream, const StreamRecord* record) {
@@ -53,11 +53,11 @@ void RollbackDetector::observe_record(const std::string& stream, const StreamRec
   store_.raise_mark(observed_marks_[stream] = make_hashed_mark(*record));
 }
 
-void RollbackDetector::schedule_review() {
-  if (!is_reviewing_ && !review_timer_->is_started()) review_timer_->start(kReviewDelay);
+void RollbackDetector::schedule_check() {
+  if (!is_reviewing_ && !check_timer_->is_started()) check_timer_->start(kReviewDelay);
 }
 
-void RollbackDetector::review_marks() {
+void RollbackDetector::check_marks() {
   if (!is_enabled_) return;
   for (const auto& [subject, known] : store_.get_marks()) {
     const auto observed = observed_marks_.find(subject);
@@ -149,7 +149,7 @@ void RollbackDetector::read_key(const std::string& key,
 
 void RollbackDetector::finish_review(Duration delay) {
   is_reviewing_ = false;
-  review_timer_->start(delay);
+  check_timer_->start(delay);
 }
 
 }  // namespace walwitness

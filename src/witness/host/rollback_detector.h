@@ -18,10 +18,10 @@ class RollbackDetector {
   /// Set while the host belongs to a cluster and the registry names none.
   void set_cluster_id_missing(bool is_missing) { is_cluster_id_missing_ = is_missing; }
   /// Call it after each notification of the watch, the first of which lists every record.
-  void schedule_review();
+  void schedule_check();
 
  private:
-  void review_marks();
+  void check_marks();
   void check_unless_recovering(Task check);
   void read_cluster_id();
   void read_record(const RegistryMark& known);
@@ -44,7 +44,7 @@ class RollbackDetector {
   /// The shutdown key may hold a report, also one of an earlier process.
   bool may_have_report_ = true;
   bool has_logged_report_ = false;
-  std::unique_ptr<Timer> review_timer_;
+  std::unique_ptr<Timer> check_timer_;
   std::unique_ptr<Timer> recheck_timer_;
   Lifetime lifetime_;
 };

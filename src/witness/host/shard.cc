@@ -61,9 +61,9 @@ void Shard::close_all_streams() {
   streams_.clear();
 }
 
-void Shard::review_space() {
+void Shard::handle_space_change() {
   for (const auto& [key, entry] : streams_) {
-    if (entry.is_started) entry.stream->review_space();
+    if (entry.is_started) entry.stream->handle_space_change();
   }
 }
 

@@ -37,7 +37,7 @@ class Shard {
   void close_stream(StreamKey key) { streams_.erase(key); }
   void close_all_streams();
   /// Lets each stream act on the space that the others have taken.
-  void review_space();
+  void handle_space_change();
 
   /// Requires that the stream was started and not closed.
   Stream& get_stream(StreamKey key) { return *streams_.at(key).stream; }

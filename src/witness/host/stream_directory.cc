@@ -46,7 +46,7 @@ StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions
   while (devices_.size() < loops.devices.size()) devices_.emplace_back(host_stream_count_);
   for (Device& device : devices_) {
     device.on_growth = [this] {
-      for (Shard& shard : shards_) shard.post([&shard] { shard.review_space(); });
+      for (Shard& shard : shards_) shard.post([&shard] { shard.handle_space_change(); });
     };
   }
   for (EventLoop* loop : loops.shards) {
@@ -157,7 +157,7 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
                   stream.name, stream.rank.term, stream.rank.end_lsn,
                   options_.data_directories[key.device_index]);
       std::unique_ptr<Timer>& timer = ignored_copy_timers_[key];
-      timer = loops_.control->create_timer([this, stream] { review_ignored_copy(stream); });
+      timer = loops_.control->create_timer([this, stream] { collect_ignored_copy(stream); });
       timer->start(kIgnoredCopyInterval);
       continue;
     }
@@ -170,7 +170,7 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
   }
 }
 
-void StreamDirectory::review_ignored_copy(const RecoveredStream& ignored) {
+void StreamDirectory::collect_ignored_copy(const RecoveredStream& ignored) {
   const StreamKey key = ignored.location.key;
   ignored_copy_timers_.at(key)->start(kIgnoredCopyInterval);
   const auto delete_copy = lifetime_.guard([this, ignored, key](const Configuration& current) {

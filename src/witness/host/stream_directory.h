@@ -59,7 +59,7 @@ class StreamDirectory {
   void recover_streams(Callback<void> on_done);
   void start_streams(std::vector<RecoveredStream> streams);
   /// Deletes the log of a stream's ignored copy once the copy in use needs nothing from it.
-  void review_ignored_copy(const RecoveredStream& ignored);
+  void collect_ignored_copy(const RecoveredStream& ignored);
   /// Acknowledges the device's short recovery once each of its streams has saved the loss.
   void save_short_recovery(size_t device_index);
   void close_devices(Task on_done);

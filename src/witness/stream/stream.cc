@@ -313,7 +313,7 @@ void Stream::update_reservation() {
   reservation_.set_bytes(byte_count, log_.get_stored_bytes());
 }
 
-void Stream::review_space() {
+void Stream::handle_space_change() {
   if (service_) service_->update();
   collect_retired_log(shard_.loop.get_time());
 }

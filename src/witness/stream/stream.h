@@ -60,7 +60,7 @@ class Stream final : public AdapterStream {
   void report_slot_table(GetSlotTable request, Callback<GetSlotTableResponse> reply);
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
   void handle_tick(TimePoint now);
-  void review_space();
+  void handle_space_change();
   /// Deletes the log of a copy that was never started, except what an override has dropped from the
   /// history of `current`.
   void discard_log(const Configuration& current);
