@@ -26,8 +26,10 @@ WITNESS = "walwitness-bench witness --json --directory $DIR --window 2s"
 LOAD = f"{WITNESS} --duration 20s --witness-flags='--capacity 4GiB'"
 GENERATE_WAL = "(test -s $WAL || scripts/generate-pgbench-wal.sh $WAL 48000 $WAL_WORKLOAD)"
 POSTGRES_LOAD = f"{GENERATE_WAL} && {LOAD} --postgres-wal $WAL"
+# The primaries poll, as the probe's do. On loopback, the log host would pay for waking them.
+POLLING = "--poll-duration 500us"
 # What users run: PostgreSQL's protocol with TLS.
-HOST = f"{POSTGRES_LOAD} --tls"
+HOST = f"{POSTGRES_LOAD} --tls {POLLING}"
 QUIET_STREAMS = "--idle-streams 10 --idle-rate 200"
 # No controller moves the standbys of the failed host, so their backlog needs the larger capacity.
 TWO_WITNESSES = HOST.replace("--capacity 4GiB", "--capacity 16GiB")
@@ -60,13 +62,18 @@ CASES = {
     "pg": f"{POSTGRES_LOAD} --rate 1000000",
     "pg-tls": f"{POSTGRES_LOAD} --rate 1000000 --tls",
     "host-peak": f"{HOST} --rate 1600000",
+    "host-direct": f"{HOST} --rate 1600000 --no-compress-wal",
+    "host-sixty": f"{HOST} --rate 2400000 --streams 60 --threads 10",
     "host-probe": f"{GENERATE_WAL} && {PROBE} --duration 20s --rate 1600000 --postgres-wal $WAL"
     " --tls --group-writer --lanes 10",
     "host-native": f"{LOAD} --tls --rate 1600000 {LEDGER}",
+    # The bytes of host-native, without the 7 cores that its nodes spend on LZ4.
+    "host-native-bytes": f"{LOAD} --tls {POLLING} --rate 1600000 --record-size 780"
+    " --compression none",
     "host-skew": f"{HOST} --rate 800000 --stream-skew 1.0",
     # Each stream needs room for a WAL segment, so this case has the default capacity.
     "host-streams": f"{GENERATE_WAL} && {WITNESS} --duration 20s --postgres-wal $WAL --tls"
-    " --rate 400000 --streams 400 --threads 12",
+    f" {POLLING} --rate 400000 --streams 400 --threads 10",
     "host-control": f"{HOST} --rate 400000 {QUIET_STREAMS}",
     "host-bulk": f"{HOST} --rate 400000 {QUIET_STREAMS} --bulk-streams 2",
     "host-bursts": f"{HOST} --rate 800000 {QUIET_STREAMS} --arrival bursty",

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Writes the tables and plots of docs/performance.md from the results in docs/results/.
+"""Writes the tables of docs/performance.md from the results in docs/results/.
 
 docs/results/tables.toml defines the tables. Each JSON file holds the runs of one commit. A row
 shows the newest commit that has its case, and beside it the previous release.
@@ -15,21 +15,14 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
-from load_plot import Axis, Series, draw_plot
-
 DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
+PAGE_PATH = DOCS_DIRECTORY / "performance.md"
 RESULTS_DIRECTORY = DOCS_DIRECTORY / "results"
 PREVIOUS_RELEASE = "0.1.0"
 # JSON has no infinity.
 INFINITY = 1e308
 # The cases that scripts/measure-performance.py runs at these rates unless it is given another.
 DEFAULT_RATES = {"load": 1000, "probe": 1000, "tls": 1000, "pg": 1000, "ledger": 1600}
-PLOTS = {
-    "latency-against-load.svg": ("p99", Axis("Worst stream's p99 (ms)", (0.5, 1, 2, 4, 8, 16), 2)),
-    "cores-against-load.svg": ("cpu", Axis("Cores of the log host", (0.5, 1, 2, 4, 8, 16), 3)),
-}
-PLOT_CASES = {"load": "Incompressible", "ledger": "Ledger", "pg": "PostgreSQL", "tls": "TLS",
-              "probe": "Probe"}
 
 Object = dict[str, Any]
 
@@ -95,6 +88,14 @@ def format_values(values: list[float]) -> str:
     return "/".join(map(format_value, values))
 
 
+def format_range(values: list[float]) -> str:
+    """Returns the median, and the range unless that adds nothing."""
+    if not values:
+        return ""
+    median, low, high = map(format_value, (statistics.median(values), min(values), max(values)))
+    return median if low == high else f"{median} ({low}–{high})"
+
+
 def judge_target(target: Object, result: Object, case: str) -> str:
     """Compares the median, or with `every_run` each value. With `of`, the limit is a multiple of
     that case on the same commit."""
@@ -120,14 +121,15 @@ def render_row(table: Object, row: Object, results: list[Object]) -> list[str] |
                 for key, text in (("invalid", "invalid"), ("fail", "with failed commits"))
                 if (count := sum(bool(run.get(key)) for run in runs))]
     cells = [row["label"] + (f" (runs: {', '.join(problems)})" if problems else "")]
-    cells += [format_values(list_values(result, case, field)) for field in fields]
+    format_cell = format_range if table.get("shows_range") else format_values
+    cells += [format_cell(list_values(result, case, field)) for field in fields]
     if table.get("compares_release"):
         previous = find_result(select_previous_release(results), case)
         cells.append(format_values(list_values(previous, case, fields[0])) * (previous != result))
     steal_field = row.get("steal_field", "steal")
     steal_percents = [round(value, 1) for value in list_values(result, case, steal_field)]
     targets = [judge_target(target, result, case) for target in row.get("targets", [])]
-    return [*cells, format_values(steal_percents), result["commit"], "; ".join(targets)]
+    return [*cells, format_cell(steal_percents), result["commit"], "; ".join(targets)]
 
 
 def render_table(table: Object, results: list[Object]) -> str:
@@ -143,35 +145,16 @@ def render_table(table: Object, results: list[Object]) -> str:
     return "".join(lines) + (f"\nMeasured on {commits.pop()}.\n" if len(commits) == 1 else "")
 
 
-def collect_series(results: list[Object], name: str, field: str) -> Series:
-    cases = {case for result in results for case in result["runs"] if case.startswith(f"{name}@")}
-    return {
-        int(case.partition("@")[2].replace("k", "000")): values
-        for case in cases
-        if (values := list_values(find_result(results, case), case, field))
-    }
-
-
-def render_plot(field: str, axis: Axis, results: list[Object]) -> str:
-    current = [result for result in results if "release" not in result]
-    series = {label: collect_series(current, name, field) for name, label in PLOT_CASES.items()}
-    series[PREVIOUS_RELEASE] = collect_series(select_previous_release(results), "load", field)
-    return draw_plot(axis, {label: values for label, values in series.items() if values})
-
-
-def render_files() -> dict[Path, str]:
+def render_page() -> str:
     results = load_results()
     tables = tomllib.loads((RESULTS_DIRECTORY / "tables.toml").read_text())
     blocks = {name: render_table(table, results) for name, table in tables.items()}
     blocks["commits"] = "".join(
         f"- {result['commit']}: {result['note']}\n" for result in results if "note" in result
     )
-    page_path = DOCS_DIRECTORY / "performance.md"
-    page = re.sub(r"(<!--generated:([\w-]+)-->\n).*?(?=<!--end-->)",
+    return re.sub(r"(<!--generated:([\w-]+)-->\n).*?(?=<!--end-->)",
                   lambda match: f"{match[1]}\n{blocks[match[2]]}\n",
-                  page_path.read_text(), flags=re.DOTALL)
-    plots = {DOCS_DIRECTORY / name: render_plot(*plot, results) for name, plot in PLOTS.items()}
-    return {page_path: page, **plots}
+                  PAGE_PATH.read_text(), flags=re.DOTALL)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -180,7 +163,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="first store the output of measure-performance.py from stdin")
     parser.add_argument("--release", help="with --add: the earlier release that COMMIT belongs to")
     parser.add_argument("--note", help="with --add: how the method differed from the page's")
-    parser.add_argument("--check", action="store_true", help="fail if a file is out of date")
+    parser.add_argument("--check", action="store_true", help="fail if the page is out of date")
     return parser.parse_args()
 
 
@@ -189,11 +172,11 @@ def main() -> None:
     if arguments.add:
         metadata = {key: value for key in ("release", "note") if (value := getattr(arguments, key))}
         store_runs(arguments.add, sys.stdin.read().splitlines(), metadata)
-    for path, content in render_files().items():
-        if not arguments.check:
-            path.write_text(content)
-        elif path.read_text() != content:
-            raise SystemExit(f"{path} is out of date; run {sys.argv[0]}")
+    page = render_page()
+    if not arguments.check:
+        PAGE_PATH.write_text(page)
+    elif PAGE_PATH.read_text() != page:
+        raise SystemExit(f"{PAGE_PATH} is out of date; run {sys.argv[0]}")
 
 
 if __name__ == "__main__":
