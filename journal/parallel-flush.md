@@ -79,10 +79,10 @@ end of a witness's log. That is an old disk, which seals, promotions and rejoins
 2. **`commit_lsn`** is the last known record end up to both flush positions. PostgreSQL's flush position is a record end or a page boundary, so the witness ignores the second kind, and the module asks the WAL
    writer to pass it. A throttled witness reads no messages, and takes the position from its SQL monitor.
 3. **A seal raises `commit_lsn` to the witness's end.** Every next term without an override has that log: an unrestarted primary flushes it with its end record, and a restarted one stays only if it has it.
-4. **The agent and `rejoin` append the missing WAL** to a crashed primary's `pg_wal` before its recovery, from the witness. The node then stays the primary on its timeline, or is rewound.
+4. **The agent appends the missing WAL** to a crashed primary's `pg_wal` before its recovery, from the witness. The node then stays the primary on its timeline. A node that was replaced is [rewound from where its own WAL begins](#rewinding-below-the-fork).
 5. **After an override** that keeps a restarted primary, a witness that was silent orphans its log from the position up to which that primary's log is proven.
 
-**One failure gets worse:** a primary that loses power under load and is started without step 4, by systemd for example, is replaced and needs a base backup. Without the option it continues.
+**One failure gets worse:** a primary that loses power under load and is started without step 4, by systemd for example, cannot stay the primary. Without the option it continues. So the option is **off by default**.
 
 ### Hazards
 
@@ -92,7 +92,7 @@ cover 1 to 4, and `tests/integration/test_postgres_parallel_flush.py` stops a re
 | | Hazard | Remedy | Mutants |
 |---|---|---|---|
 | 1 | A backend's crash loses the buffers, and the primary overwrites what the witness has, on the same timeline. That happened in four of five crashes, with 1.5 to 10 kB | The write-back | `WRITE_BACK`, `BACKUP_BEFORE_SEND` |
-| 2 | A promotion needs the whole log, so the old primary can have diverged below the fork. `pg_rewind` then reported "no rewind required" in three of three trials | Steps 3 and 4. A rejoin compares the WAL below the fork, as it did before | `WHOLE_LOG`, `SEAL_FLUSH`, `REJOIN_COMPARISON`, `COMPLETION_PREFIX` |
+| 2 | A promotion needs the whole log, so the old primary can have diverged below the fork. `pg_rewind` then reported "no rewind required" in three of three trials | Steps 3 and 4. A rejoin compares the WAL below the position that it gives `pg_rewind` | `WHOLE_LOG`, `SEAL_FLUSH`, `REJOIN_COMPARISON`, `COMPLETION_PREFIX` |
 | 3 | After a power loss, a short log looks like an old disk that lacks acknowledged commits | It is treated as one, unless step 4 has completed it | `SAME_POSTMASTER`, `RESTARTED_PREFIX`, `ALL_WITNESSES` |
 | 4 | Standbys, consumers and the module could rely on WAL that the primary loses | They get only `commit_lsn`, and the module flushes what it relies on | `COMMITTED_FORWARDING`, `CONFIRMED_MINIMUM`, `WITNESS_ONLY` |
 | 5 | The primary's flush position can lie inside a record that the witness has whole, and that recovery abandons | The write-back keeps that record, and step 2 | |
@@ -119,6 +119,29 @@ primary's slot to its flush position, which is then no record end. And the write
 | The rings in a file, which would also survive SIGKILL | A base backup or a rewind could carry a ring to another history, and writeback would stall the sender. A sender flushes when it exits instead, which covers a killed postmaster |
 | The agent starts a crashed primary with `standby.signal` | It costs a timeline and a promotion. Step 4 costs neither, and `rejoin` shares it |
 | Forward the witness's whole log at once | Safe in the same way as step 3, and simpler still. But a standby would show a commit before the primary has it, and a power loss of the primary with a destroyed witness could then not keep the primary |
+
+### Rewinding below the fork
+
+At first, `rejoin` completed a former primary's WAL as the agent does. The [independent campaign](parallel-flush-campaign.md) found four ways past that. Three cost a base backup: a start without an agent, a full disk, and an option that
+was turned off meanwhile. In the fourth, the check for dropped commits after an override took the short WAL for damage, and waited for an operator. The common cause is a node whose WAL leaves the stream's *below* the end of its timeline, where `pg_rewind`
+does not look.
+
+`rejoin` now finds the first difference within the last MiB, and takes the record boundary before it as the fork. It compares the 8 kB below that as it always did. The checks for dropped commits start there too; before, a commit under
+`allow_data_loss` below the timeline's end was discarded without a question. The completion of former primaries is deleted.
+
+| How `pg_rewind` learns of that fork | Verdict |
+|---|---|
+| The new primary's module changes the history file in the one query with which `pg_rewind` finds the fork | **Chosen.** The file that `pg_rewind` copies is unchanged. If the module ignores the request, the checkpoint in `backup_label` shows that, and a base backup follows |
+| Give the node a timeline of its own | Not built. It needs edits of `pg_control`, whose layout differs in each version |
+| Also without the option | Not built. A node whose WAL volume is older than its data would look the same, and only a base backup repairs that. So turning the option off before the rejoin still costs one |
+
+None of these keeps the node as the primary without an agent:
+
+| Design | Why not |
+|---|---|
+| The module starts a crashed primary with `standby.signal`, and a controller completes and promotes it | A standby admits no login with `hot_standby = off`, or while its last snapshot of running transactions has overflowed. Failures that a crash recovery survives would become hangs |
+| The module fetches the WAL before the recovery | It needs the registry, the node's key and the witness's address. That is the agent |
+| The witness truncates its log to that of the restarted primary | A commit can be acknowledged before the witness learns of its flush. A disk that has lost that flush looks the same |
 
 ### What the model covers
 
