@@ -25,6 +25,9 @@
 #ifndef PATRONI
 #define PATRONI 0
 #endif
+#ifndef ARCHIVE
+#define ARCHIVE 0
+#endif
 #ifndef UNKNOWN_LAYOUT
 #define UNKNOWN_LAYOUT 0
 #endif
@@ -47,6 +50,7 @@
 #define ALL_WITNESSES 15
 #define COMPLETION_PREFIX 16
 #define REPLACED_LOG_DISCARD 17
+#define ARCHIVE_BARRIER 18
 
 /* Indexes of `logs`. The witnesses come first. */
 #define PRIMARY 2
@@ -93,12 +97,15 @@ byte end_lsn;
 bool is_forced;
 bool is_activated;
 
+/* What the primary has archived on its timeline. A recovery reads it up to the next one. */
+Log archive;
+
 /* What clients were told. No protocol step reads it. */
 Log acknowledged;
 
 hidden byte lsn, other;
 hidden byte commits_survive, log_is_unique, replica_shows_commits, confirmed_log_is_durable;
-hidden byte rejoined_log_is_shared, witness_can_resume, scenario_is_unreachable;
+hidden byte archive_is_shared, rejoined_log_is_shared, witness_can_resume, scenario_is_unreachable;
 
 #define WITNESS witnesses[index]
 #define LOG logs[index]
@@ -179,6 +186,12 @@ proctype run_primary() provided (!is_activated) {
   :: STOP_POSTMASTER(0) :: STOP_POSTMASTER(1) :: STOP_POSTMASTER(2) :: STOP_POSTMASTER(3)
   :: COMPLETE_WAL(0) :: COMPLETE_WAL(1)
   :: d_step { is_stopped -> is_stopped = false }
+  /* A restarted postmaster archives nothing until a term has it as the primary. */
+  :: d_step {
+       ARCHIVE && archive.flush_lsn < FLUSH_LSN && !is_stopped &&
+       (!has_postmaster_restarted || !HAS(ARCHIVE_BARRIER)) ->
+       append_record(archive, logs[PRIMARY].records[archive.flush_lsn])
+     }
   /* A seal ends the WAL senders, and then flushes a record of its own. */
   :: d_step {
        !is_primary_sealed && !is_stopped ->
@@ -316,6 +329,8 @@ proctype run_controller() provided (!is_activated) {
        /* After an override, controllers verify each standby. */
        REQUIRE(replica_shows_commits, is_forced || SURVIVES(logs[STANDBY], STANDBY_LSN));
        REQUIRE(log_is_unique, SURVIVES(logs[0], KEPT_LSN(0)) && SURVIVES(logs[1], KEPT_LSN(1)));
+       REQUIRE(archive_is_shared,
+               has_old_disk || SURVIVES(archive, MIN(archive.flush_lsn, end_lsn)));
        REQUIRE(rejoined_log_is_shared,
                PATRONI && has_old_disk || IS_REWIND_SAFE(1) && IS_REWIND_SAFE(2) &&
                IS_REWIND_SAFE(3) && IS_REWIND_SAFE(4))

@@ -9,7 +9,7 @@ string(REPLACE "\n" ";" include_directories "${include_directories}")
 file(CONFIGURE OUTPUT include/xlocale.h CONTENT "#include <locale.h>\n")
 list(APPEND include_directories ${CMAKE_CURRENT_BINARY_DIR}/include)
 
-add_library(postgres_module MODULE assigned_ids.cc barrier_expiry.cc base_backup.cc commit_wait.cc confirmation.cc
+add_library(postgres_module MODULE assigned_ids.cc archive_barrier.cc base_backup.cc commit_wait.cc confirmation.cc
             coverage.cc decoding.cc deferral.cc early_sender.cc identity_columns.cc module.cc output.cc
             override_record.cc own_logins.cc postmaster_activity.cc preload_check.cc
             replay.cc reply_log.cc rewind_filter.cc roles.cc

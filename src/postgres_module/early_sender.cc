@@ -1,9 +1,12 @@
+#include <fcntl.h>
 #include <poll.h>
+#include <unistd.h>
 #include <utility>
 
 #include "postgres_module/early_sender.h"
 
 #include "postgres/module_protocol.h"
+#include "postgres/rewind_protocol.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/polling.h"
 #include "postgres_module/settings.h"
@@ -51,6 +54,14 @@ void release_sender(int /*exit_code*/, Datum /*argument*/) {
   release_wal_backup();
 }
 
+/// On Linux's file systems, the sync of a new file makes its name durable too.
+bool create_marker() {
+  const int file = BasicOpenFile(postgres::kEarlySenderMarkerPath, O_WRONLY | O_CREAT);
+  if (file < 0) return false;
+  const bool is_durable = pg_fsync(file) == 0;
+  return close(file) == 0 && is_durable;
+}
+
 /// Returns postgres::kParallelFlushActive, or why this sender sends only flushed WAL.
 const char* acquire_sender() {
   if (RecoveryInProgress() || (MyReplicationSlot != nullptr && SlotIsLogical(MyReplicationSlot))) {
@@ -60,6 +71,7 @@ const char* acquire_sender() {
     return "the layout of the server's WAL buffers is unknown";
   }
   if (own_number != nullptr) return postgres::kParallelFlushActive;
+  if (!create_marker()) return "the server cannot create a file in pg_replslot";
   const int index = acquire_wal_backup();
   if (index < 0) return "too many WAL senders use it";
   own_number = &shared_state->sender_numbers[index];

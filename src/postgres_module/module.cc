@@ -3,8 +3,8 @@
 
 #include <utility>
 
+#include "postgres_module/archive_barrier.h"
 #include "postgres_module/assigned_ids.h"
-#include "postgres_module/barrier_expiry.h"
 #include "postgres_module/base_backup.h"
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"

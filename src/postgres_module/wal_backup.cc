@@ -2,6 +2,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "postgres_module/archive_barrier.h"
 #include "postgres_module/wal_backup.h"
 
 namespace walwitness::postgres_module {
@@ -132,6 +133,8 @@ void install_wal_backups() {
       ereport(FATAL, errmsg("could not map %zu bytes for walwitness: %m", kMappingBytes));
     }
     backups = static_cast<WalBackup*>(mapping);
+    // The backups of the previous postmaster are lost.
+    create_recovery_barrier();
   }
   on_shmem_exit(write_backups, 0);
 }

@@ -14,6 +14,9 @@ from postgres_node_checks import SEGMENT_BYTES, read_segment
 from postgres_rejoin import run_rejoin
 from postgres_stream import parse_lsn
 from standalone_postgres import POSTGRES_DIRECTORY
+from test_postgres_archive import Archive, archive_server
+
+__all__ = ["archive_server"]
 
 FLAGS = ("--parallel-flush", "--replicas=1", "--region-rtt=0ms")
 HELD_ROW = -1
@@ -197,12 +200,47 @@ def test_primary_that_starts_without_its_unflushed_wal_is_replaced_and_rewound(
     assert HELD_ROW in list_rows(lab, EAST_NODE)
 
     lab.wait_until_stopped(HOME_NODE)
+    lab.retry_walwitness("stream", "set", STREAM, "--no-parallel-flush")
     backup_count = lab.count_base_backups()
     lab.start_nodes(HOME_NODE)
     workload.verify_nodes()
     assert lab.count_base_backups() == backup_count
     assert HELD_ROW in list_rows(lab, HOME_NODE)
     assert lab.query(HOME_NODE, "SELECT id FROM payment") == [1]
+
+
+def test_restarted_primary_archives_only_once_a_term_has_it(archive_server, start_parallel):
+    lab, workload = start_parallel("--database-flags=--archive_mode=on")
+    archive = Archive(lab, archive_server, on_duplicate="compare")
+    term = lab.get_stream()["term"]
+    with lab.pause_nodes(*CONTROLLERS):
+        os.kill(lab.refresh_nodes()[HOME_NODE]["pid"], signal.SIGQUIT)
+        lab.wait_until_stopped(HOME_NODE)
+        lab.start_nodes(HOME_NODE)
+        list_rows(lab, HOME_NODE)
+    assert lab.wait_for_term_above(term)["primary"] == HOME_NODE
+    archive.wait_until_complete()
+
+    with lab.pause_nodes(*CONTROLLERS):
+        with hold_commit(lab, padding_bytes=200_000):
+            lab.kill_nodes(HOME_NODE)
+        lab.start_nodes(HOME_NODE)
+        assert HELD_ROW not in list_rows(lab, HOME_NODE)
+        # The stream's WAL continues past this segment, on the same timeline.
+        (segment,) = lab.query(HOME_NODE, "SELECT pg_walfile_name(pg_switch_wal())")
+        log_size = len(lab.read_log(HOME_NODE))
+        lab.query(HOME_NODE, "SELECT pg_reload_conf()")
+        wait_until(
+            lambda: "orphan archive status file" in lab.read_log(HOME_NODE)[log_size:]
+            or (archive.directory / segment).exists(),
+            "the archiver ends a pass",
+        )
+        assert not (archive.directory / segment).exists()
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    lab.wait_until_stopped(HOME_NODE)
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+    archive.verify_recovery()
 
 
 def test_rejoin_after_an_override_takes_missing_unflushed_wal_for_no_damage(start_parallel):

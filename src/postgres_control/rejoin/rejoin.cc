@@ -250,7 +250,7 @@ class Rejoin {
 
   /// A standby's WAL receiver can have overwritten records that the node has replayed.
   bool may_have_early_fork(const ControlData& data) const {
-    return active_.has_parallel_flush && !data.was_standby &&
+    return directory_.has_file(kEarlySenderMarkerPath) && !data.was_standby &&
            find_timeline(primary_.metadata, data.metadata.timeline) &&
            find_timeline_divergence(data.metadata, primary_.metadata) != kMaxLsn;
   }
