@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "controller/maintenance/witness_rules.h"
 #include "controller/placement/placement.h"
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
@@ -21,8 +20,6 @@ namespace {
 constexpr int kMaxPrecopyRoundCount = 8;
 /// Separates the probes with which a switchover waits for a member.
 constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
-/// In a switchover, the owner gets this long to reach the end of a sealed mirror's log.
-constexpr Duration kOwnerCatchUpDelay = std::chrono::milliseconds(50);
 
 /// Fails if a native node or a log host that has answered runs an unsupported release.
 Status check_releases(const ClusterState& cluster, const Configuration& base,
@@ -92,7 +89,6 @@ void Attempt::dispatch_event(AttemptEvent& event) {
 }
 
 void Attempt::apply_event(const event::TimerExpired&) {
-  if (!unsealed_nodes_.empty()) return send_remaining_seals();
   if (get_step() != Step::kProbe) return end_seal();
   // The timer outlasts a complete snapshot only after wait_for_members.
   is_snapshot_complete_ ? repeat_probe() : choose_next_members();
@@ -501,28 +497,8 @@ void Attempt::start_seal() {
   if (request_.policy.allow_data_loss) {
     nodes.insert(nodes.end(), base_.replicas.begin(), base_.replicas.end());
   }
-  std::erase_if(nodes, [&](const Member& node) { return snapshot_.find_error(node.name); });
-  // A standby streams from the owner. If a mirror's log ended above the owner's, the successor
-  // would reconnect and receive its whole segment again while commits wait. So a switchover seals
-  // the mirrors first, while the owner still acknowledges commits.
-  const StreamStatus* owner = snapshot_.find_witness(base_.witness.name);
-  const bool seals_mirrors_first = get_database_traits(base_).synchronizes_by_replay &&
-                                   choice_.primary.name != base_.primary.name &&
-                                   is_planned_and_serving() &&
-                                   base_.witness.state == WitnessState::kCounted &&
-                                   is_witness_serving(base_, base_.witness, owner);
   for (const Member& node : nodes) {
-    if (seals_mirrors_first && find_member(base_.mirrors, node.name)) {
-      send_seal(node, options_.request_timeout, true);
-    } else {
-      unsealed_nodes_.push_back(node);
-    }
-  }
-  if (awaited_nodes_.empty()) send_remaining_seals();
-}
-
-void Attempt::send_remaining_seals() {
-  for (const Member& node : std::exchange(unsealed_nodes_, {})) {
+    if (snapshot_.find_error(node.name)) continue;
     send_seal(node, options_.request_timeout, find_witness(base_, node.name) != nullptr);
   }
   review_seal();
@@ -551,7 +527,6 @@ void Attempt::record_seal(const event::NodeSealed& event) {
 }
 
 void Attempt::review_seal() {
-  if (!unsealed_nodes_.empty()) return set_timer(kOwnerCatchUpDelay);
   if (awaited_nodes_.empty()) return end_seal();
   if (request_.policy.allow_data_loss || awaited_nodes_.contains(choice_.primary.name) ||
       !decide_log_end(base_, seal_responses_, snapshot_, {})) {

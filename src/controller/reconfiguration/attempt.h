@@ -50,7 +50,6 @@ class Attempt final : public Procedure {
   void fence_next_claim();
   void record_fence(const event::NodeSealed& event);
   void start_seal();
-  void send_remaining_seals();
   void send_seal(const Member& node, Duration timeout, bool is_witness);
   void record_seal(const event::NodeSealed& event);
   void review_seal();
@@ -84,8 +83,6 @@ class Attempt final : public Procedure {
 
   /// Nodes that have promised the claimed term, or must do so before its activation.
   std::set<std::string> fenced_nodes_;
-  /// Their seals follow those of the mirrors.
-  std::vector<Member> unsealed_nodes_;
   SealResponses seal_responses_;
   SealOutcome outcome_;
   /// See Synchronize::should_load_offloaded_log.

@@ -73,8 +73,6 @@ class EscalationTest : public testing::TestWithParam<ErrorCode> {
   bool are_hosts_full_ = false;
   /// The primary of each claim.
   std::vector<std::string> claims_;
-  /// When each node's seal was sent.
-  std::map<std::string, TimePoint> seal_times_;
 
  private:
   using Events = std::deque<AttemptEvent>;
@@ -105,7 +103,6 @@ class EscalationTest : public testing::TestWithParam<ErrorCode> {
     events.emplace_back(event::TermClaimed{record_});
   }
   void answer_action(const action::SealNode& action, Events& events) {
-    seal_times_[action.node.name] = now_;
     events.emplace_back(event::NodeSealed{
         action.node, predict_seal_responses(record_.active, snapshot_).at(action.node.name)});
   }
@@ -235,22 +232,6 @@ TEST_P(EscalationTest, AllowedDataLossDropsLogOnlyAfterTwoFailedCopies) {
         {.assignments = {{"east", ""}}, .may_place = true, .policy = {.allow_data_loss = true}});
     EXPECT_EQ(next.value().history.back().start_lsn, end_lsn);
   }
-}
-
-TEST_P(EscalationTest, OnlyASwitchoverSealsTheMirrorBeforeTheOwner) {
-  record_.active.database = DatabaseKind::kPostgres;
-  record_.active.mirrors = {{"host-home-1", "host-home-1:1", kConfigured}};
-  snapshot_.witnesses.emplace("host-home-1", make_stream_status(500));
-  for (auto& [name, status] : snapshot_.databases) status->replay_lsn = status->flush_position.lsn;
-  const StreamRecord first_record = record_;
-  ASSERT_TRUE(reconfigure({.assignments = {{"east", ""}}, .may_place = true}));
-  EXPECT_LT(seal_times_.at("host-home-1"), seal_times_.at("host-home-0"));
-  EXPECT_EQ(seal_times_.at("home"), seal_times_.at("host-home-0"));
-
-  record_ = first_record;
-  stop_primary();
-  ASSERT_TRUE(recover_from(Cause::kPrimaryFailed));
-  EXPECT_EQ(seal_times_.at("host-home-1"), seal_times_.at("host-home-0"));
 }
 
 TEST_P(EscalationTest, ForcedPromotionDefersABacklogThatFitsNoHost) {
