@@ -43,6 +43,39 @@ disk that the model only draws. After a loss every stream already waits.
 A lab of 24 idle PostgreSQL clusters (TLS, agents, tmpfs, load average 100 on 32 cores) took 1.8 s planned, 1.8 s back, and 4.5 s with every process of the
 zone frozen. The dead member of etcd was first in `--etcd`.
 
+## The second design: checks run ahead
+
+The [second run of 400](postgresql-fleet.md#planned-work) took 18 to 25 s planned, and more streams at once did not help. A profile of every process of a lab
+(40 clusters, TLS, agents, tmpfs, load average 170) shows why. Milliseconds of CPU time per switchover, during the command and the next 8 s:
+
+| Where | ms | For |
+|---|---|---|
+| New backends of the successor and the other standby | 760 | About 12 logins to each, by the command, log hosts, controllers and agents |
+| The former primary | 800 | Its crash recovery, rewind and start, and its agent |
+| Log hosts | 420 | Handshakes, and the current segment for each standby |
+| `psql` on the standbys | 150 | The logins of three full checks |
+| The command | 40 on 6 cores, 90 on 32 | On 32 cores, half is contention for OpenSSL 3.0's locks while libpq loads the key for each login |
+
+Most of that follows a switchover, and competes with later ones. Of a switchover's 2.4 s between zones, 1.4 s are the logins and the readiness check, which pause no commit
+but held one of the machine's 16 slots. With a choice of two machines, the scheduler also stopped at half of that limit.
+
+| Change | Effect |
+|---|---|
+| Each committing stream first gets a dry run of its attempt, 128 at a time and apart from the switchovers. The switchover repeats the probe on open connections, and omits the check for 10 s | Simulator, 400 streams: 6.4 to 4.1 s, together with the next row. A slot is held for about 1 s |
+| The target is the machine with the fewest unfinished streams. A switchover counts only on its own machine, with a limit of 20 | Not measured alone |
+| The survey's logins overlap its rounds, and with `--allow-data-loss` the round for the log hosts alone is omitted | Simulator: 3.7 to 3.1 s after the loss |
+| After a loss, a standby that lacks log counts as 8 more promotions on its machine | Not measured alone. Such a copy took 0.86 s in the lab, against 0.01 to 0.09 s without one |
+| The registry's prefixes are read concurrently | Not measured alone. The root of 400 clusters has 3,200 keys in seven pages |
+
+The overlap had a bug that only a lab showed. Refused connections ended four rounds before the first login had finished, so there was no control login, and no node counted as dead.
+
+Omitting the check in favor of the controller's last finding was rejected. That finding can be two minutes old, and a switchover must not pause commits for a promotion that then fails.
+
+**The dry run.** `--dry-run` had its own prediction from `choose_members`, and printed `loss=none` for a replica that needed log from a store that was down. It now is the same dry run of the attempt, so it also has the readiness check, the
+archive's backlog and Patroni's leader key. Both runs count offloaded log only on a host that can read its store. A controller's failover does not, since it repeats until the store returns.
+
+**Patroni.** A planned evacuation failed with the leader key's value, after trying every replica, and its dry run printed `loss=none`. Both now name `patronictl switchover`. An override works once the lost primary's key has expired.
+
 ## The way back
 
 A former primary rejoins by itself only if its WAL beyond the fork is *known* to have no commit. A scan stops at damage exactly as at the end of the WAL,

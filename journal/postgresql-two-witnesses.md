@@ -84,3 +84,13 @@ Nine switchovers at 60 MB/s, with 30 ms between the zones, on tmpfs and a loaded
 
 Not tried: in a planned change, seal the owner only after the mirror has answered, so that its log is almost always the longer one. The primary's seal takes
 several round trips anyway. That would not help a failover, for which the sealed owner would have to copy the mirror's last bytes.
+
+Both were then built. Switchovers between two zones, alternately with each command, with a load scheduled at 32 MB/s, on tmpfs at a load average of 30 to 100:
+
+| Design | Switchovers with a copy in `synchronize` | Its cost |
+|---|---|---|
+| Before | 3 of 7 | 0.46 to 0.56 s |
+| The mirrors are sealed first, and the owner 50 ms after their answers (9f73eceb) | 0 of 7, and 0 of 10 together with the next row | None. Commits continue through the owner during the longer seal |
+| The sealed owner copies the mirror's tail | 1 of 10 | 0.15 s, with the command 30 ms away |
+
+The copy was kept, because it also serves a failover. The order of the seals would be a second mechanism for 0.15 s in some switchovers.
