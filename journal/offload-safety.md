@@ -46,7 +46,7 @@ The collector already lists a stream's objects on the control loop. It now does 
 That reads it as a replica would, so a wrong listing costs one download. Scrubbing for damage would download the whole backlog again, and is not built.
 
 With the simulator's damaged downloads restored, two of them in a row broke a slot. An object now counts as damaged only if both downloads have the same checksum. The mutant `offload_marker_before_loss` had survived
-because no check knew which objects were intact; `intact_object_lost` does.
+because no check knew which objects were intact; `intact_object_lost` does. In 1 of 2,500 seeds it found a store that looked empty at both attempts and had its marker in between, so the marker is now read after each.
 
 ## The model of the floor
 

@@ -127,22 +127,23 @@ void ObjectReader::handle_failure(Download& download, const Error& error) {
   if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorruption)
     return report_unavailable(error);
   const uint32_t checksum = compute_checksum(download.object.view());
-  if (const std::optional<uint32_t> previous = std::exchange(download.failed_checksum, checksum)) {
-    if (*previous != checksum) return report_unavailable(error);
+  const std::optional<uint32_t> previous = std::exchange(download.failed_checksum, checksum);
+  if (previous && *previous != checksum) return report_unavailable(error);
+  download.blocks.clear();
+  auto on_marker = [=, this, &download,
+                    expected_id = context_.host.store_id.load()](const Result<uint64_t>& store_id) {
+    if (store_id != expected_id) {
+      return report_unavailable(
+          store_id ? Error{ErrorCode::kUnavailable, "the store has another store_id now"}
+                   : store_id.error());
+    }
+    if (!previous) return request_object(download);
     const ObjectId id = download.id;
     abort_download(download, {ErrorCode::kCorruption, error.message});
-    return on_lost_(id, error);
-  }
-  download.blocks.clear();
+    on_lost_(id, error);
+  };
   read_store_id(*context_.host.store, context_.loop, download.id.cluster_id,
-                download.lifetime.guard([this, &download, report_unavailable,
-                                         expected_id = context_.host.store_id.load()](
-                                            const Result<uint64_t>& store_id) {
-                  if (store_id && *store_id == expected_id) return request_object(download);
-                  report_unavailable(store_id ? Error{ErrorCode::kUnavailable,
-                                                      "the store has another store_id now"}
-                                              : store_id.error());
-                }));
+                download.lifetime.guard(on_marker));
 }
 
 void ObjectReader::abort_download(Download& download, const Error& error) {

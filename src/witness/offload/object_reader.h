@@ -12,8 +12,8 @@ namespace walwitness {
 /// verifies each block that it returns.
 class ObjectReader {
  public:
-  /// `on_lost` reports an object that is missing, or has the same damage, at two attempts, between
-  /// which the store had its marker.
+  /// `on_lost` reports an object that is missing, or has the same damage, at two attempts, after
+  /// each of which the store had its marker.
   ObjectReader(OffloadContext& context, std::function<void(const ObjectId&, const Error&)> on_lost)
       : context_(context), on_lost_(std::move(on_lost)) {}
 

@@ -153,6 +153,24 @@ TEST_F(OffloadTest, FindsMissingObjectsThatNoReplicaHasRead) {
   EXPECT_NE(get_status(stream_, host_).unprotected_reason, "");
 }
 
+TEST_F(OffloadTest, StoreThatAppearsEmptyAtBothAttemptsBreaksNoSlot) {
+  offload_backlog(kMiB);
+  release_database_log();
+  // Only the first read of the marker arrives while the store has its objects.
+  server_.options.latency = {10ms, 10ms};
+  server_.options.appears_empty = true;
+  const uint64_t get_count = server_.get_count;
+  const auto toggle_store = [&](const auto& repeat) -> void {
+    if (server_.get_count == get_count) return world_.schedule(1ms, [=] { repeat(repeat); });
+    world_.schedule(20ms, [&] { server_.options.appears_empty = false; });
+    world_.schedule(40ms, [&] { server_.options.appears_empty = true; });
+  };
+  toggle_store(toggle_store);
+  const auto west = open_reader(stream_, "west");
+  world_.run_for(10s);
+  EXPECT_EQ(get_state("west"), SlotState::kActive);
+}
+
 TEST_F(OffloadTest, DamagedDownloadsBreakNoSlot) {
   offload_backlog(kMiB);
   release_database_log();
