@@ -46,7 +46,7 @@ TEST_F(OperationsTest, DiscardOfOrphanedLogFailsWhileALogHostIsSilent) {
 TEST_F(OperationsTest, RefusedCreationWritesNothing) {
   const CreateStreamRequest valid = start_databases("s0");
   start_database("other", "home");
-  const auto create_with = [&](auto CreateStreamRequest::*field, const auto& value) {
+  const auto create_with = [&](auto CreateStreamRequest::* field, const auto& value) {
     CreateStreamRequest request = valid;
     request.*field = value;
     return create_stream(request);
@@ -99,6 +99,21 @@ TEST_F(OperationsTest, DeletedStreamStopsAndItsNameNeedsEmptyNodes) {
   streams_.clear();
   EXPECT_EQ(create_stream(start_databases("s0")).value().term, Term{3});
   expect_convergence();
+}
+
+TEST_F(OperationsTest, SlowMoveSucceedsIfAControllerHasRemovedAWitnessFirst) {
+  create_streams();
+  start_leader();
+  std::optional<Result<Configuration>> result;
+  operator_->move_stream("s0", "host-home-1", [&](const auto& active) { result = active; });
+  ASSERT_TRUE(world_.run_until([&] { return list_counted_witnesses(get_active()).size() == 2; }));
+  processes_.at("operator-home")->pause();
+  ASSERT_TRUE(wait_until([&] { return get_active().mirrors.empty(); }));
+  world_.run_for(operator_options_.retry_timeout);
+  processes_.at("operator-home")->resume();
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  ASSERT_TRUE(*result) << result->error().message;
+  EXPECT_EQ(get_active().witness.name, "host-home-1");
 }
 
 TEST_F(OperationsTest, MovePausesCommitsBriefly) {
