@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--after", type=int, default=68, metavar="SECONDS", help="load after the outage")
     add("--store-down-at", type=int, metavar="SECONDS", help="after the first upload")
     add("--store-down-for", type=float, default=1.5, metavar="SECONDS")
+    add("--phases", action="store_true", help="print the phases of the slowest commits")
     return parser.parse_args()
 
 
@@ -56,7 +57,7 @@ def build_command(arguments: argparse.Namespace, etcd_url: str, store: Path) -> 
     if arguments.outage > 0:
         command += [f"--offline-streams={STREAM_COUNT}", f"--offline-at={arguments.before}s",
                     f"--offline-for={arguments.outage}s"]
-    return command
+    return command + ["--phases"] * arguments.phases
 
 
 def interrupt_store(arguments: argparse.Namespace, store: Path,
@@ -107,6 +108,9 @@ def main() -> None:
                           ("after", latencies[return_index:])):
         print(phase, *(f"{value:.1f}" for value in values))
     print(*(f"{name}={report[name]}" for name in REPORT_FIELDS if name in report))
+    if arguments.phases:
+        print("mean us of the slowest 1%:",
+              *("{phase}={slowest_mean_us}".format(**row) for row in report["phases"]))
 
 
 if __name__ == "__main__":

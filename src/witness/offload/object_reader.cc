@@ -15,6 +15,8 @@ constexpr Duration kUnusedObjectTimeout = 5s;
 constexpr Duration kFinishedObjectTimeout = 100ms;
 constexpr Duration kErrorTimeout = 10s;
 constexpr uint64_t kDecodeBytes = 2 * kMiB;
+/// With the object that is being read, one reader gets 128 MiB per latency of the store.
+constexpr size_t kMaxPrefetchCount = 7;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void ObjectReader::request_object(Download& download) {
     if (!blocks) return handle_failure(download, blocks.error());
     last_error_.reset();
     retry_delay_.reset();
+    if (!download.reads.empty()) prefetch_count_ = std::min(prefetch_count_ + 1, kMaxPrefetchCount);
     download.charge.set_value(object->size());
     download.blocks = std::move(*blocks);
     download.block_logs.assign(download.blocks.size(), {});
@@ -169,6 +172,7 @@ void ObjectReader::handle_tick(TimePoint now) {
   downloads_.remove_if([&](const Download& download) {
     return download.reads.empty() && now >= download.expiry_time;
   });
+  if (downloads_.empty()) prefetch_count_ = 0;
   for (Download& download : downloads_)
     start_download(download, context_.options.download_budget_bytes);
   if (now >= retry_time_ + kErrorTimeout) last_error_.reset();

@@ -28,6 +28,9 @@ class ObjectReader {
   }
   /// Starts the download, unless the memory for that is short.
   void prefetch_object(const ObjectId& id);
+  /// Returns how many objects should be prefetched. It starts at 0 and grows whenever a read has
+  /// waited for a download, so a region that returns does not start hundreds at once.
+  size_t get_prefetch_count() const { return prefetch_count_; }
   /// Drops all objects, and fails the pending reads.
   void cancel_reads();
   /// Drops the unused objects, and starts the downloads that wait for memory.
@@ -74,6 +77,7 @@ class ObjectReader {
   OffloadContext& context_;
   std::function<void(const ObjectId&, const Error&)> on_lost_;
   std::list<Download> downloads_;
+  size_t prefetch_count_ = 0;
   std::optional<Error> last_error_;
   ExponentialDelay retry_delay_{std::chrono::milliseconds(100), std::chrono::seconds(2)};
   TimePoint retry_time_;

@@ -11,9 +11,6 @@ namespace {
 
 static_assert(StreamOptions{}.object_bytes == kObjectGridBytes);
 
-/// With the object that is being read, one reader gets 64 MiB per latency of the store.
-constexpr size_t kPrefetchCount = 3;
-
 }  // namespace
 
 OffloadedLog::OffloadedLog(OffloadContext& context, MetadataStore& store)
@@ -169,7 +166,7 @@ void OffloadedLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done
   const bool is_urgent = metadata_.promised_term > metadata_.configuration.term;
   reader_.read_object(id, begin_lsn, std::min(max_bytes, run->end_lsn - begin_lsn), is_urgent,
                       std::move(on_done));
-  for (size_t count = 0; count < kPrefetchCount; ++count) {
+  for (size_t count = 0; count < reader_.get_prefetch_count(); ++count) {
     const Lsn next_lsn = std::min(id.end_lsn, run->end_lsn);
     run = find_offloaded_run(state_.runs, next_lsn);
     if (!run) break;
