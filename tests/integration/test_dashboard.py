@@ -74,14 +74,20 @@ class Prometheus:
 
 
 @pytest.fixture
-def prometheus(start_lab):
-    server = Prometheus(start_lab("--tls"))
+def store_directory(tmp_path):
+    (tmp_path / "store").mkdir()
+    return tmp_path / "store"
+
+
+@pytest.fixture
+def prometheus(start_lab, store_directory):
+    server = Prometheus(start_lab("--tls", f"--object-store={store_directory.as_uri()}"))
     yield server
     server.process.terminate()
     server.process.wait()
 
 
-def test_panels_show_lag_and_failover(prometheus, start_workload):
+def test_panels_show_lag_and_failover(prometheus, start_workload, store_directory):
     lab = prometheus.lab
     start_workload(lab, payload_bytes=10_000)
     lab.wait_for_replicas()
@@ -95,6 +101,9 @@ def test_panels_show_lag_and_failover(prometheus, start_workload):
     lab.kill_nodes(HOME_NODE)
     prometheus.wait_for_values("Reconfigurations", "primary_failed activated", any)
     prometheus.wait_for_values("Log rate, highest 20", "stream-0", lambda values: values[-1] > 0)
+    prometheus.wait_for_values("Offloaded log, highest 20", "stream-0", any)
+    store_directory.rename(store_directory.with_name("unavailable"))
+    prometheus.wait_for_values("Object store errors", "get invalid_argument", any)
 
     # A stream without a log host has no series, and must still count as unprotected.
     lab.kill_nodes(*(name for name, node in lab.nodes.items() if node["kind"] == "witness"))

@@ -21,6 +21,20 @@ TEST_F(OffloadTest, KeepsABacklogOfSeveralJournalsAcrossARestart) {
   EXPECT_LE(server_.get_count, count_objects() + 10);
 }
 
+TEST_F(OffloadTest, PrefetchesOnlyAfterAReadHasWaitedForTheStore) {
+  constexpr Duration kLatency = 100ms;
+  offload_backlog(64 * kObjectBytes);
+  server_.options.latency = {kLatency, kLatency};
+  const uint64_t get_count = server_.get_count;
+  const TimePoint start_time = world_.get_time();
+  const auto west = open_reader(stream_, "west");
+  world_.run_for(kLatency * 3 / 2);
+  // One object, and possibly the marker.
+  EXPECT_LE(server_.get_count - get_count, 2);
+  expect_whole_log(stream_, *west);
+  EXPECT_LT(world_.get_time() - start_time, 2 * kLatency * count_objects() / 4);
+}
+
 TEST_F(OffloadTest, UploadsNothingWhileTheReplicasAreCurrent) {
   publish_offload_record(stream_, host_);
   const auto east = open_reader(stream_, "east");
