@@ -143,6 +143,12 @@ Lsn StreamOffloader::get_offloaded_lsn() const {
   return may_find_more ? device_lsn : std::min(device_lsn, runs.back().end_lsn);
 }
 
+Lsn StreamOffloader::get_transient_lsn() const {
+  if (!may_upload_ || !uploader_.has_capacity()) return get_offloaded_lsn();
+  const uint64_t commit_offset = context_.get_commit_lsn().value;
+  return Lsn{commit_offset - commit_offset % context_.shard.options.object_bytes};
+}
+
 Lsn StreamOffloader::get_local_lsn(const StreamLimits& limits) const {
   const Lsn commit_lsn = context_.get_commit_lsn();
   const uint64_t lag_bytes =

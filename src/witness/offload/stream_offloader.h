@@ -20,6 +20,9 @@ class StreamOffloader {
   bool is_searching() const { return search_state_ != SearchState::kDone && may_find_log(); }
   /// See StreamLimits::offloaded_lsn.
   Lsn get_offloaded_lsn() const;
+  /// Returns the position below which the log does not predict the lifetime of new log. While an
+  /// upload can start, a new object does not wait for older ones, which paced reads can delay.
+  Lsn get_transient_lsn() const;
   /// Returns the position from which the log stays on the device also if it is offloaded, so that
   /// neither the primary nor a current replica needs the store to reconnect or to take over.
   Lsn get_local_lsn(const StreamLimits& limits) const;

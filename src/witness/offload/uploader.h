@@ -21,6 +21,8 @@ class Uploader {
   /// Drops the uploads below the floor, and repeats the failed ones when their delay has passed.
   void review_uploads();
   void cancel_uploads();
+  /// Returns true if the limits allow another upload.
+  bool has_capacity() const;
   /// Returns the position from which `tail` should keep the log.
   Lsn get_hold_lsn() const;
   /// Returns the last failure, until an upload succeeds or none is left.
@@ -44,7 +46,6 @@ class Uploader {
     Lifetime lifetime;
   };
 
-  bool has_capacity() const;
   /// Returns the first complete object from `lsn` on that is only on the device.
   std::optional<ObjectId> find_next_object(Lsn lsn) const;
   void read_log(Upload& upload, Lsn lsn);

@@ -183,7 +183,7 @@ void StreamRetention::update_retention_class(TimePoint now) {
   }
   if (offloader_.is_working()) {
     // The new log stays on the device only until it is uploaded, however far a replica lags.
-    sample.needed_lsn = std::max(sample.needed_lsn, limits_.offloaded_lsn);
+    sample.needed_lsn = std::max(sample.needed_lsn, offloader_.get_transient_lsn());
     sample.slot_lsn = sample.commit_lsn;
     sample.has_disconnected_slot = false;
   }
