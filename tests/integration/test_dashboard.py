@@ -89,6 +89,8 @@ def prometheus(start_lab, store_directory):
 
 def test_panels_show_lag_and_failover(prometheus, start_workload, store_directory):
     lab = prometheus.lab
+    # The default cap with an object store would last for more than a day.
+    lab.retry_walwitness("stream", "set", "stream-0", "--cap=1GiB")
     start_workload(lab, payload_bytes=10_000)
     lab.wait_for_replicas()
     prometheus.wait_for_values("Leaders", "", lambda values: values[-1] == 1)
