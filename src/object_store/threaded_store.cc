@@ -70,22 +70,33 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
                       Callback<Response> on_done) {
     const std::shared_ptr<Request> request(
         new Request{operation, std::move(key), loop, std::move(work), std::move(on_done)});
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     ++counters_[static_cast<size_t>(operation)].pending_count;
     Pool& pool = pools_[static_cast<size_t>(operation)];
-    if (threads_.empty() && !try_start_thread("store-timeouts", [this] { run_timeouts(); })) {
+    if (pool.thread_count == 0) {
       return complete_request(*request,
                               make_error(ErrorCode::kUnavailable, "cannot start a thread"));
     }
     pool.queued.push_back(request);
-    // At the process's task limit, the existing threads or the timeout complete the request.
-    if (pool.thread_count <
-            std::min(pool.queued.size() + pool.running.size(), options_.max_thread_count) &&
-        try_start_thread(
-            fmt::format("store-{}", get_name(*request)), [this, &pool] { run_requests(pool); })) {
+    lock.unlock();
+    pool.condition.notify_one();
+  }
+
+  /// Starts all threads, or as many as the process's task limit allows. Creating them on demand
+  /// blocked every caller for up to 100 ms, when a region returned and 40 downloads began: the
+  /// mapping of a stack waits for the page faults of the other threads.
+  void start_threads() {
+    const std::lock_guard lock(mutex_);
+    if (!try_start_thread("store-timeouts", [this] { run_timeouts(); })) return;
+    for (size_t index = 0; index < options_.thread_count * pools_.size(); ++index) {
+      const size_t pool_index = index % pools_.size();
+      Pool& pool = pools_[pool_index];
+      if (!try_start_thread(fmt::format("store-{}", kStoreOperationNames[pool_index]),
+                            [this, &pool] { run_requests(pool); })) {
+        return;
+      }
       ++pool.thread_count;
     }
-    pool.condition.notify_one();
   }
 
   void stop_threads() {
@@ -224,7 +235,9 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
 };
 
 ThreadedStore::ThreadedStore(std::unique_ptr<BlockingStore> store, Options options)
-    : dispatcher_(std::make_shared<Dispatcher>(std::move(store), std::move(options))) {}
+    : dispatcher_(std::make_shared<Dispatcher>(std::move(store), std::move(options))) {
+  dispatcher_->start_threads();
+}
 
 ThreadedStore::~ThreadedStore() {
   dispatcher_->stop_threads();

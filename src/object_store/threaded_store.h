@@ -32,8 +32,8 @@ class ThreadedStore final : public ObjectStore {
  public:
   struct Options {
     std::string url;
-    /// Per operation. Threads are created on demand.
-    size_t max_thread_count = 1;
+    /// Per operation.
+    size_t thread_count = 1;
     /// A request fails with kTimeout after this long without progress, also if its thread is
     /// blocked in the kernel. For a queued request, progress of any request before it counts.
     Duration progress_timeout{};
