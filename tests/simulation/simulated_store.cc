@@ -43,6 +43,8 @@ void SimulatedStore::configure_controller(ControllerOptions& options) const {
 
 void SimulatedStore::start_faults(std::function<bool()> may_lose_object) {
   may_lose_object_ = std::move(may_lose_object);
+  base_options_.transfer_error_probability = random_.draw_element({0.0, 0.0, 0.3});
+  server_.options = base_options_;
   inject_periodically();
 }
 
@@ -64,10 +66,7 @@ void SimulatedStore::inject_fault() {
   ObjectServerOptions& options = server_.options;
   const double probability = random_.draw_element({0.2, 0.9});
   const auto [name, inject] = random_.draw_element<std::pair<std::string_view, Task>>(
-      {{"is slow",
-        [&] {
-          options.latency = {20ms, options.request_timeout / 2};
-        }},
+      {{"is slow", [&] { options.latency = {20ms, options.request_timeout / 2}; }},
        {"is down", [&] { options.is_down = true; }},
        {"blocks puts", [&] { options.are_puts_blocked = true; }},
        {"appears empty", [&] { options.appears_empty = true; }},
@@ -84,7 +83,7 @@ void SimulatedStore::inject_fault() {
   world_.schedule(duration, [this, fault_count = ++fault_count_] {
     if (fault_count != fault_count_ || !may_lose_object_) return;
     report_.add_trace("the store is healthy");
-    server_.options = healthy_options_;
+    server_.options = base_options_;
     server_.partitioned_machines.clear();
   });
 }

@@ -35,6 +35,8 @@ class SimulatedStore {
   Report& report_;
   ObjectServer server_;
   const ObjectServerOptions healthy_options_;
+  /// Between two faults.
+  ObjectServerOptions base_options_ = healthy_options_;
   const uint64_t object_bytes_;
   const uint64_t lag_bytes_;
   const uint64_t budget_bytes_;
