@@ -33,6 +33,9 @@ complete record, and is then sealed like any other node, so `decide_log_end` is 
 | Scan only the last object | PostgreSQL's pages allow that, and native blocks do not. A damaged object would fail the promotion after its end is fixed |
 | **Scan the whole backlog** | Chosen. It reads the backlog twice, and ends before the first lost object |
 
+The first version lost all stored log if the scan met damage inside an object, because the whole object then left its run, with the chosen record boundary. An independent model-run test found that;
+the simulator's objects are verified in one step. With real PostgreSQL, that test's evacuation of a destroyed site kept 416 MiB that it gave up before.
+
 The store has no history files. So a standby that has not reached the last promotion's timeline gets only the rest of its own term.
 
 ## Slots after an override or a restored registry

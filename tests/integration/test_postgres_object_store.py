@@ -36,6 +36,12 @@ def list_objects(tmp_path):
     return sorted(path for path in tmp_path.glob("store/v1/*/*/*/*/*") if path.name[0] != ".")
 
 
+def damage_last_block(path):
+    content = bytearray(path.read_bytes())
+    content[-10] ^= 1
+    path.write_bytes(content)
+
+
 def get_offline_slot(entry):
     return next(replica for replica in entry["replicas"] if replica["name"] == OFFLINE_STANDBY)
 
@@ -126,16 +132,18 @@ def test_mirror_keeps_no_copy_of_the_backlog_and_takes_it_over(start_offloading_
     verify_catch_up(lab, workload)
 
 
-def test_override_keeps_the_commits_that_only_the_store_has(start_offloading_lab):
+def test_override_keeps_the_commits_that_only_the_store_has(start_offloading_lab, tmp_path):
     lab, workload = start_offloading_lab()
     workload.stop_threads()
     standbys = list(get_replica_states(lab.get_stream()))
     lab.stop_nodes(*standbys)
     extend_backlog(lab, 24)
     lab.commit_on_primary("CREATE TABLE offloaded AS SELECT 7")
-    extend_backlog(lab, 48)
+    extend_backlog(lab, 72)
     entry = lab.get_stream()
     lab.kill_nodes(PRIMARY, entry["log_host"], wipe=True)
+    # The log host finds this damage only after it has verified the object's earlier blocks.
+    damage_last_block(list_objects(tmp_path)[-1])
     lab.start_nodes(*standbys)
     for name in standbys:
         retry_sql(lambda: lab.query(name, "SELECT 1"), f"{name} answers")
@@ -151,9 +159,7 @@ def test_damaged_object_breaks_the_slot_and_is_never_replayed(start_offloading_l
     lab, workload = start_offloading_lab()
     build_backlog(lab)
     path = list_objects(tmp_path)[1]
-    content = bytearray(path.read_bytes())
-    content[-10] ^= 1
-    path.write_bytes(content)
+    damage_last_block(path)
 
     lab.start_nodes(OFFLINE_STANDBY)
     entry = lab.wait_for_stream(

@@ -47,7 +47,8 @@ void OffloadedLogLoader::start_scan(const std::vector<ObjectId>& objects) {
   context_.metadata.adapter_metadata = request_.adapter_metadata;
   context_.adapter.handle_state_change();
   // A standby asks for the start of its segment.
-  scanned_lsn_ = record_end_lsn_ = context_.adapter.get_retained_lsn(request_.start_lsn);
+  scanned_lsn_ = context_.adapter.get_retained_lsn(request_.start_lsn);
+  record_end_lsns_ = {scanned_lsn_};
   OffloadedLog& offloaded = context_.log.get_offloaded_log();
   offloaded.adopt_record(request_.end_lsn);
   offloaded.add_listed_objects(objects, scanned_lsn_, request_.end_lsn);
@@ -67,23 +68,38 @@ void OffloadedLogLoader::scan_log() {
                       const Result<Lsn> end_lsn = scanner_->scan(data->view());
                       if (!end_lsn) return end_log();
                       scanned_lsn_ += data->size();
-                      record_end_lsn_ = *end_lsn;
+                      add_record_end(*end_lsn);
                       scan_log();
                     }));
 }
 
+void OffloadedLogLoader::add_record_end(Lsn end_lsn) {
+  const auto get_cell_index = [&](Lsn lsn) {
+    return (lsn.value - 1) / context_.shard.options.object_bytes;
+  };
+  if (record_end_lsns_.size() > 1 &&
+      get_cell_index(record_end_lsns_.back()) == get_cell_index(end_lsn)) {
+    record_end_lsns_.pop_back();
+  }
+  record_end_lsns_.push_back(end_lsn);
+}
+
 void OffloadedLogLoader::end_log() {
-  if (record_end_lsn_ <= request_.start_lsn || record_end_lsn_ < context_.log.get_end_lsn()) {
+  // A damaged block makes its whole object a gap, also the part that the scan has passed.
+  if (const auto gap = context_.log.find_gap({record_end_lsns_.front(), record_end_lsns_.back()}))
+    std::erase_if(record_end_lsns_, [&](Lsn lsn) { return lsn > gap->begin_lsn; });
+  const Lsn record_end_lsn = record_end_lsns_.back();
+  if (record_end_lsn <= request_.start_lsn || record_end_lsn < context_.log.get_end_lsn()) {
     result_ = make_error(ErrorCode::kLogNotRetained,
                          "the object store has no record that continues the log at lsn={}",
                          request_.start_lsn);
     return;
   }
   log_info("stream {}: the object store continues the log in [{}, {})", context_.get_name(),
-           request_.start_lsn, record_end_lsn_);
+           request_.start_lsn, record_end_lsn);
   // Later commits are lost, so no seal may take this for the log of a member.
   context_.metadata.is_log_complete = false;
-  if (record_end_lsn_ > context_.log.get_end_lsn()) context_.skip_log(record_end_lsn_);
+  if (record_end_lsn > context_.log.get_end_lsn()) context_.skip_log(record_end_lsn);
   context_.store.save(lifetime_.guard([this](const Status& status) {
     result_ = status;
     context_.adapter.handle_state_change();

@@ -22,13 +22,15 @@ class OffloadedLogLoader {
   void list_objects();
   void start_scan(const std::vector<ObjectId>& objects);
   void scan_log();
+  void add_record_end(Lsn end_lsn);
   void end_log();
 
   StreamContext context_;
   const Synchronize request_;
   std::unique_ptr<RecordScanner> scanner_;
   Lsn scanned_lsn_;
-  Lsn record_end_lsn_;
+  /// The start of the scan, and the last record boundary in each cell of the objects' grid.
+  std::vector<Lsn> record_end_lsns_;
   std::optional<Status> result_;
   /// Repeats a failed request to the store, until the controller stops waiting.
   std::unique_ptr<Timer> retry_timer_;
