@@ -1,10 +1,16 @@
 #include "io/socket_scheduler.h"
 
+#include <algorithm>
 #include <span>
 
 #include "base/check.h"
 
 namespace walwitness {
+namespace {
+
+constexpr size_t kMaxQuietReceiveBytes = 16 * kKiB;
+
+}  // namespace
 
 WatchId SocketScheduler::add_socket(ScheduledSocket& socket) {
   if (free_indexes_.empty()) {
@@ -62,15 +68,37 @@ void SocketScheduler::dispatch_events(size_t event_count) {
   }
 }
 
-void SocketScheduler::run_scheduled_sockets(bool is_send) {
-  running_.swap(scheduled_[is_send]);
-  for (const WatchId watch_id : running_) {
-    ScheduledSocket* socket = find_socket(watch_id);
-    if (socket == nullptr) continue;
-    slots_[get_slot_index(watch_id)].is_scheduled[is_send] = false;
-    socket->run_transfer(is_send);
-  }
+void SocketScheduler::run_transfer(WatchId watch_id, bool is_send) {
+  ScheduledSocket* socket = find_socket(watch_id);
+  if (socket == nullptr) return;
+  slots_[get_slot_index(watch_id)].is_scheduled[is_send] = false;
+  socket->run_transfer(is_send);
+}
+
+void SocketScheduler::run_scheduled_sends() {
+  running_.swap(scheduled_[1]);
+  for (const WatchId watch_id : running_) run_transfer(watch_id, true);
   running_.clear();
+}
+
+void SocketScheduler::run_scheduled_receives(size_t max_busy_bytes) {
+  running_.swap(scheduled_[0]);
+  received_bytes_ = 0;
+  std::erase_if(running_, [this](WatchId watch_id) {
+    if (slots_[get_slot_index(watch_id)].is_busy) return false;
+    run_transfer(watch_id, false);
+    return true;
+  });
+  max_busy_bytes = std::max(max_busy_bytes, std::exchange(received_bytes_, 0));
+  auto next = running_.begin();
+  while (next != running_.end() && received_bytes_ < max_busy_bytes) run_transfer(*next++, false);
+  scheduled_[0].insert(scheduled_[0].begin(), next, running_.end());
+  running_.clear();
+}
+
+void SocketScheduler::record_receive(WatchId watch_id, size_t byte_count) {
+  slots_[get_slot_index(watch_id)].is_busy = byte_count > kMaxQuietReceiveBytes;
+  received_bytes_ += byte_count;
 }
 
 }  // namespace walwitness

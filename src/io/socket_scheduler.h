@@ -34,8 +34,8 @@ class ScheduledSocket {
   virtual void run_transfer(bool /*is_send*/) {}
 };
 
-/// Waits for sockets, and gives each scheduled one a transfer per direction and loop iteration.
-/// Refers to sockets by WatchId, so any handler may remove any socket.
+/// Waits for sockets, and gives each scheduled one at most one transfer per direction and loop
+/// iteration. Refers to sockets by WatchId, so any handler may remove any socket.
 class SocketScheduler {
  public:
   explicit SocketScheduler(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
@@ -60,8 +60,13 @@ class SocketScheduler {
   /// Returns the number of events, for dispatch_events. Can return early with none.
   size_t wait_for_events(Duration timeout);
   void dispatch_events(size_t event_count);
-  /// Sockets that are scheduled during the call wait for the next one.
-  void run_scheduled_sockets(bool is_send);
+  /// Sockets that are scheduled during one of these two calls wait for the next one.
+  void run_scheduled_sends();
+  /// Runs the quiet sockets, and then the busy ones in turn, until these have received
+  /// `max_busy_bytes` and as much as the quiet ones. The others stay scheduled.
+  void run_scheduled_receives(size_t max_busy_bytes);
+  /// Each receive must be reported. Its size decides whether the socket is quiet or busy.
+  void record_receive(WatchId watch_id, size_t byte_count);
 
  private:
   struct Slot {
@@ -70,9 +75,11 @@ class SocketScheduler {
     WatchId watch_id = 0;
     /// Indexed by is_send.
     bool is_scheduled[2] = {};
+    bool is_busy = false;
   };
   static constexpr int kIndexBits = 24;
   static size_t get_slot_index(WatchId watch_id) { return watch_id % (1 << kIndexBits); }
+  void run_transfer(WatchId watch_id, bool is_send);
 
   FileDescriptor epoll_;
   std::array<epoll_event, 512> events_{};
@@ -81,6 +88,7 @@ class SocketScheduler {
   /// Indexed by is_send.
   std::vector<WatchId> scheduled_[2];
   std::vector<WatchId> running_;
+  size_t received_bytes_ = 0;
 };
 
 }  // namespace walwitness

@@ -20,6 +20,10 @@
 namespace walwitness {
 namespace {
 
+/// What busy sockets receive in one iteration, and so how long a quiet one waits for them. See
+/// journal/fair-lanes.md.
+constexpr size_t kMaxBusyReceiveBytes = 64 * kKiB;
+constexpr Duration kMinStopDuration = std::chrono::milliseconds(20);
 constexpr size_t kMaxWriterThreadCount = 64;
 constexpr size_t kMaxReaderThreadCount = 8;
 constexpr size_t kMaxBlockingThreadCount = 16;
@@ -229,7 +233,9 @@ class LinuxLoop final : public SystemLoop, public PooledLoop {
       run_tasks();
       finish_output();
     }
-    sockets_.run_scheduled_sockets(/*is_send=*/false);
+    // After a stop of the process, every socket's input must precede the expired timers.
+    const bool was_stopped = timers_.get_wakeup_time() < get_time() - kMinStopDuration;
+    sockets_.run_scheduled_receives(was_stopped ? SIZE_MAX : kMaxBusyReceiveBytes);
     timers_.run_expired_timers(get_time());
     finish_output();
     return should_stop;
@@ -269,7 +275,7 @@ class LinuxLoop final : public SystemLoop, public PooledLoop {
       running_tasks_.swap(deferred_tasks_);
       run_tasks();
     }
-    sockets_.run_scheduled_sockets(/*is_send=*/true);
+    sockets_.run_scheduled_sends();
   }
 
   void run_tasks() {

@@ -220,6 +220,7 @@ void TcpConnection::receive_input() {
   const ssize_t result = fold_errno(::recv(socket_.get(), memory.data(), size, MSG_DONTWAIT));
   if (result > 0) {
     input_ = slabs_.commit(result);
+    network_->get_scheduler().record_receive(watch_id_, input_.size());
     // A short read emptied the socket, which saves the call that would return EAGAIN.
     is_readable_ = input_.size() == size || is_peer_shut_down_;
   } else if (result == -EAGAIN && !failure_) {
