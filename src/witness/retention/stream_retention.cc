@@ -169,11 +169,16 @@ void StreamRetention::evict_slots(SlotSet evictable_slots) {
 }
 
 void StreamRetention::update_retention_class(TimePoint now) {
-  LifetimeEstimator::Sample sample{.time = now,
-                                   .commit_lsn = context_.get_commit_lsn(),
-                                   .slot_lsn = context_.get_commit_lsn(),
-                                   .needed_lsn = get_needed_lsn()};
-  Lsn unevictable_lsn = std::min(sample.commit_lsn, archive_.get_needed_lsn());
+  if (release_unit_bytes_ == 0)
+    release_unit_bytes_ =
+        context_.adapter.get_release_unit_bytes(context_.metadata.adapter_metadata);
+  LifetimeEstimator::Sample sample{
+      .time = now,
+      .commit_lsn = context_.get_commit_lsn(),
+      .slot_lsn = context_.get_commit_lsn(),
+      .needed_lsn = std::min(context_.get_commit_lsn(), archive_.get_needed_lsn()),
+      .release_unit_bytes = release_unit_bytes_};
+  Lsn unevictable_lsn = sample.needed_lsn;
   for (size_t index = 0; index < slot_table_.slots.size(); ++index) {
     const Slot& slot = slot_table_.slots[index];
     if (!slots_.is_retained(slot)) continue;
@@ -183,7 +188,7 @@ void StreamRetention::update_retention_class(TimePoint now) {
   }
   if (offloader_.is_working()) {
     // The new log stays on the device only until it is uploaded, however far a replica lags.
-    sample.needed_lsn = std::max(sample.needed_lsn, offloader_.get_transient_lsn());
+    sample.needed_lsn = std::max(get_needed_lsn(), offloader_.get_transient_lsn());
     sample.slot_lsn = sample.commit_lsn;
     sample.has_disconnected_slot = false;
   }

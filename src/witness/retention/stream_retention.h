@@ -76,6 +76,8 @@ class StreamRetention {
   StreamLimits limits_;
   SlotSet evictable_slots_;
   LifetimeEstimator lifetime_estimator_;
+  /// Cached, because the adapter decodes its metadata for it.
+  uint64_t release_unit_bytes_ = 0;
   ArchiveRetention archive_;
   Backfill backfill_;
   TimePoint save_time_;
