@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace walwitness::journal {
+namespace {
+
+/// Groups vary in size, and reserve space before their compression.
+constexpr uint64_t kSplitMarginFactor = 3;
+/// An early retirement leaves at most this part of a segment unused.
+constexpr uint64_t kMaxUnusedDivisor = 32;
+
+}  // namespace
 
 size_t get_head_index(RetentionClass retention, size_t lane_index) {
   const auto index = static_cast<size_t>(retention);
@@ -56,6 +64,7 @@ Head* HeadTable::find_or_open_head(size_t index) {
   if (head.is_open()) return &head;
   if (successors_.empty()) return nullptr;
   head = std::move(successors_.front());
+  head.is_transient = index == 0;
   successors_.pop_front();
   return &head;
 }
@@ -84,6 +93,15 @@ Head& HeadTable::take_reservation(const Reservation& reservation) {
   return head;
 }
 
+void HeadTable::retire_head_before_split(uint64_t group_bytes) {
+  const uint64_t min_bytes =
+      std::min(kSplitMarginFactor * group_bytes, limits_.segment_bytes / kMaxUnusedDivisor);
+  if (is_early_retirement_allowed_ && heads_[0].is_open() &&
+      get_free_bytes(heads_[0]) < min_bytes && !successors_.empty()) {
+    retire_head(heads_[0]);
+  }
+}
+
 void HeadTable::retire_extra_heads(uint64_t sequence) {
   is_extra_head_missing_ = false;
   for (Head& head : std::span(heads_).subspan(1)) {
@@ -91,14 +109,14 @@ void HeadTable::retire_extra_heads(uint64_t sequence) {
   }
 }
 
-std::vector<SegmentId> HeadTable::take_retired_segments(uint64_t sequence) {
-  std::vector<SegmentId> segment_ids;
+std::vector<Head> HeadTable::take_retired_heads(uint64_t sequence) {
+  std::vector<Head> heads;
   std::erase_if(retired_heads_, [&](const Head& head) {
     if (head.last_sequence > sequence || head.reserved_bytes > 0) return false;
-    segment_ids.push_back(head.segment_id);
+    heads.push_back(head);
     return true;
   });
-  return segment_ids;
+  return heads;
 }
 
 }  // namespace walwitness::journal

@@ -28,6 +28,9 @@ struct Head {
   /// Includes those batches.
   uint64_t index_entry_count = 0;
 
+  /// Opened as head 0.
+  bool is_transient = false;
+
   bool is_open() const { return segment_id != kNoSegment; }
 };
 
@@ -71,11 +74,15 @@ class HeadTable {
   Head& take_reservation(const Reservation& reservation);
   bool has_reservation() const { return reservation_count_ > 0; }
 
+  /// Retires head 0 if groups of about `group_bytes` would soon span it and its successor, which
+  /// takes two writes. That leaves a little of the segment unused, so it must be allowed.
+  void retire_head_before_split(uint64_t group_bytes);
+  void allow_early_retirement(bool is_allowed) { is_early_retirement_allowed_ = is_allowed; }
   /// Retires the heads other than 0 whose last batch is at most `sequence`.
   void retire_extra_heads(uint64_t sequence);
   bool has_retired_segment() const { return !retired_heads_.empty(); }
-  /// Returns the retired segments that have no reservation, and no batch above `sequence`.
-  std::vector<SegmentId> take_retired_segments(uint64_t sequence);
+  /// Returns the retired heads that have no reservation, and no batch above `sequence`.
+  std::vector<Head> take_retired_heads(uint64_t sequence);
 
  private:
   uint64_t count_available_segments() const { return other_available_count_ + successors_.size(); }
@@ -89,6 +96,7 @@ class HeadTable {
   uint64_t short_lived_count_ = 0;
   size_t reservation_count_ = 0;
   bool is_extra_head_missing_ = false;
+  bool is_early_retirement_allowed_ = false;
 };
 
 }  // namespace walwitness::journal

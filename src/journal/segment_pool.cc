@@ -15,6 +15,15 @@ namespace {
 constexpr double kUsableFraction = 0.8;
 /// Segments that the manifest names in advance for head 0, so that rotation does not wait for it.
 constexpr size_t kSuccessorCount = 2;
+/// See is_cycling_fast and journal/write-at-the-peak.md.
+constexpr Duration kFastCyclePeriod = std::chrono::seconds(2);
+/// Each one lets a manifest record cover another rotation, and adds a segment to a restart's scan.
+constexpr uint64_t kMaxEarlySuccessorCount = 2;
+/// With current replicas, a segment's log is released before its index is due. After a crash, a
+/// deferred index is rebuilt from the batches when it is first needed.
+constexpr Duration kIndexDelay = std::chrono::seconds(3);
+/// Each holds a file descriptor.
+constexpr size_t kMaxDeferredIndexCount = 64;
 /// A damaged block of an inode table holds 16 files. With more than two such, the device has
 /// failed.
 constexpr size_t kMaxUnopenableSegmentCount = 32;
@@ -72,7 +81,21 @@ uint64_t SegmentPool::count_obtainable_segments() const {
 }
 
 uint64_t SegmentPool::get_spare_segment_count() const {
-  return context_.limits.spare_segment_count + 2 * extra_head_count_;
+  return context_.limits.spare_segment_count + 2 * (extra_head_count_ + count_early_successors());
+}
+
+bool SegmentPool::is_cycling_fast() const {
+  const auto is_recent = [this](const std::optional<TimePoint>& time) {
+    return time && context_.loop.get_time() - *time < kFastCyclePeriod;
+  };
+  return is_recent(rotation_times_[0]) && is_recent(early_release_time_) &&
+         count_obtainable_segments() > get_low_segment_count() + get_segment_limit() / 3;
+}
+
+uint64_t SegmentPool::count_early_successors() const {
+  if (!is_cycling_fast()) return 0;
+  return std::min(kMaxEarlySuccessorCount,
+                  context_.options.spare_bytes / context_.limits.segment_bytes / 2);
 }
 
 uint64_t SegmentPool::get_low_segment_count() const {
@@ -93,18 +116,22 @@ void SegmentPool::publish_supply() {
   context_.sequencer.update_supply(
       std::exchange(new_successors_, {}), count_available_without_successors(),
       subtract_saturating(get_short_lived_segment_count(), growth_count));
-  const std::vector<SegmentId> retired_ids = context_.sequencer.access_heads([&](HeadTable& heads) {
+  const std::vector<Head> retired_heads = context_.sequencer.access_heads([&](HeadTable& heads) {
     successor_count_ = heads.count_successors();
     extra_head_count_ = heads.count_extra_heads();
+    heads.allow_early_retirement(is_cycling_fast());
     has_next_segment_ = !heads.list_next_segments().empty();
-    auto segment_ids = heads.take_retired_segments(context_.catalog.journal.batch_sequence);
+    auto taken_heads = heads.take_retired_heads(context_.catalog.journal.batch_sequence);
     has_retired_segment_ = heads.has_retired_segment();
-    return segment_ids;
+    return taken_heads;
   });
-  for (const SegmentId segment_id : retired_ids) close_segment(segment_id);
+  for (const Head& head : retired_heads) {
+    head.is_transient ? close_transient_segment(head.segment_id) : close_segment(head.segment_id);
+  }
 }
 
 void SegmentPool::run_maintenance() {
+  store_deferred_indexes();
   if (is_file_operation_running_ || is_eviction_pending_) return;
   if (is_probe_due_) return probe_file_system();
   if (segment_count_ > get_segment_limit() && free_segment_ids_.size() > kAppendThresholdCount) {
@@ -344,25 +371,63 @@ void SegmentPool::finish_compaction() {
 }
 
 void SegmentPool::close_segment(SegmentId segment_id) {
+  ++closing_count_;
+  store_index(segment_id, [this, segment_id] {
+    --closing_count_;
+    mark_closed(segment_id);
+  });
+}
+
+void SegmentPool::close_transient_segment(SegmentId segment_id) {
+  rotation_times_ = {rotation_times_[1], context_.loop.get_time()};
+  if (!is_cycling_fast()) return close_segment(segment_id);
+  deferred_indexes_.push_back({segment_id, context_.catalog.get_segment(segment_id).generation});
+  mark_closed(segment_id);
+}
+
+void SegmentPool::mark_closed(SegmentId segment_id) {
+  Segment& segment = context_.catalog.get_segment(segment_id);
+  segment.close_time = segment.stable_time = context_.loop.get_time();
+  segment.stable_bytes = segment.live_bytes;
+  context_.catalog.set_segment_state(segment_id, SegmentState::kClosed);
+  unrecorded_closed_ids_.insert(segment_id);
+  context_.schedule_maintenance();
+}
+
+void SegmentPool::store_deferred_indexes() {
+  for (; !deferred_indexes_.empty(); deferred_indexes_.pop_front()) {
+    const auto [segment_id, generation] = deferred_indexes_.front();
+    const Segment& segment = context_.catalog.get_segment(segment_id);
+    if (segment.generation != generation || segment.state != SegmentState::kClosed) continue;
+    if (segment.extent_count == 0) {
+      index_cache_.insert(segment_id);
+      continue;
+    }
+    if (context_.loop.get_time() - segment.close_time < kIndexDelay &&
+        deferred_indexes_.size() <= kMaxDeferredIndexCount) {
+      return;
+    }
+    store_index(segment_id, [this] {
+      has_unrecorded_change_ |= !is_cycling_fast();
+      context_.schedule_maintenance();
+    });
+  }
+}
+
+void SegmentPool::store_index(SegmentId segment_id, Task on_stored) {
   const Segment& segment = context_.catalog.get_segment(segment_id);
   const std::string_view encoded = view_array_as_bytes(segment.index->get_entries());
   const bool has_index = !encoded.empty() && segment.file && !segment.index->is_partial &&
                          segment.data_bytes + encoded.size() <= context_.limits.segment_bytes;
   auto finish = [this, segment_id, size = has_index ? encoded.size() : 0,
-                 checksum = compute_checksum(encoded)] {
-    Segment& closed = context_.catalog.get_segment(segment_id);
+                 checksum = compute_checksum(encoded), on_stored = std::move(on_stored)] {
+    Segment& closed = context_.catalog.change_segment(segment_id);
     closed.index_bytes = static_cast<uint32_t>(size);
     closed.index_checksum = checksum;
-    closed.close_time = closed.stable_time = context_.loop.get_time();
-    closed.stable_bytes = closed.live_bytes;
-    context_.catalog.set_segment_state(segment_id, SegmentState::kClosed);
     index_cache_.insert(segment_id);
+    on_stored();
     unpin_segment(context_, segment_id);
-    --closing_count_;
-    unrecorded_closed_ids_.insert(segment_id);
-    context_.schedule_maintenance();
   };
-  ++closing_count_;
   pin_segment(context_, segment_id);
   if (!has_index) return finish();
   write_index(segment_id, segment.index, 0, finish);
@@ -389,13 +454,13 @@ std::vector<SegmentId> SegmentPool::list_spare_segments() const {
   return segment_ids;
 }
 
-bool SegmentPool::can_name_successor() const {
+bool SegmentPool::can_name_successor(uint64_t early_count) const {
   const size_t count = successor_count_ + named_successor_ids_.size();
   // The last free segment is for compaction, unless control mutations have nowhere to go. Their
   // segments hold no log bytes, so the previous head is recycled in exchange.
   const size_t kept_count = !has_next_segment_ && count == 0 ? 0 : 1;
-  return count < kSuccessorCount + extra_head_count_ && free_segment_ids_.size() > kept_count &&
-         find_ready_segment() != free_segment_ids_.end();
+  return count < kSuccessorCount + extra_head_count_ + early_count &&
+         free_segment_ids_.size() > kept_count && find_ready_segment() != free_segment_ids_.end();
 }
 
 bool SegmentPool::has_recyclable_segment() const {
@@ -409,12 +474,14 @@ bool SegmentPool::needs_checkpoint() const {
   // need their successors sooner, or their batches go to head 0.
   const bool is_closing = closing_count_ > 0 || (has_retired_segment_ && extra_head_count_ == 0);
   if (is_closing && successor_count_ > 0) return false;
-  return has_unrecorded_change_ || !unrecorded_closed_ids_.empty() || can_name_successor() ||
+  const bool is_close_due = !unrecorded_closed_ids_.empty() && !is_cycling_fast();
+  return has_unrecorded_change_ || is_close_due || can_name_successor(0) ||
          (free_segment_ids_.size() <= 1 && has_recyclable_segment());
 }
 
 void SegmentPool::begin_checkpoint() {
   Catalog& catalog = context_.catalog;
+  const TimePoint now = context_.loop.get_time();
   has_unrecorded_change_ = false;
   recently_closed_ids_ = std::exchange(unrecorded_closed_ids_, {});
   if (victim_ && victim_->phase == Victim::Phase::kMoved)
@@ -423,10 +490,11 @@ void SegmentPool::begin_checkpoint() {
     if (catalog.get_segment(segment_id).pin_count == 0) freed_segment_ids_.push_back(segment_id);
   }
   for (const SegmentId segment_id : freed_segment_ids_) {
+    if (now - catalog.get_segment(segment_id).close_time < kIndexDelay) early_release_time_ = now;
     index_cache_.erase(segment_id);
     catalog.set_segment_state(segment_id, SegmentState::kFree);
   }
-  while (can_name_successor()) {
+  while (can_name_successor(count_early_successors())) {
     named_successor_ids_.push_back(take_ready_segment(SegmentState::kActive));
   }
 }

@@ -82,9 +82,20 @@ class SegmentPool {
     bool is_exchanged = false;
   };
 
+  /// A segment that was closed without its index, which only memory has.
+  struct DeferredIndex {
+    SegmentId segment_id = kNoSegment;
+    uint64_t generation = 0;
+  };
+
   uint64_t get_segment_limit() const;
+  /// Returns true while segments are filled and released within seconds, and space is plentiful.
+  /// Their indexes are then deferred, and one manifest record covers several of them.
+  bool is_cycling_fast() const;
+  /// Returns how many successors a manifest record names before they are needed.
+  uint64_t count_early_successors() const;
   uint64_t count_available_without_successors() const;
-  bool can_name_successor() const;
+  bool can_name_successor(uint64_t early_count) const;
   bool has_recyclable_segment() const;
   /// Returns free_segment_ids_.end() if no free segment is ready.
   std::deque<SegmentId>::const_iterator find_ready_segment() const;
@@ -95,6 +106,11 @@ class SegmentPool {
   void prepare_segment(SegmentId segment_id);
   void finish_preparation(SegmentId segment_id, const Result<PreparedFile>& prepared);
   void probe_file_system();
+  void close_transient_segment(SegmentId segment_id);
+  void mark_closed(SegmentId segment_id);
+  void store_deferred_indexes();
+  /// Writes the index, if the segment has room for it, and lets the cache evict it.
+  void store_index(SegmentId segment_id, Task on_stored);
   /// Writes `index` from its byte `offset`, one part at a time.
   void write_index(SegmentId segment_id, std::shared_ptr<const SegmentIndex> index, uint64_t offset,
                    Task on_written);
@@ -127,6 +143,12 @@ class SegmentPool {
   std::set<SegmentId> recently_closed_ids_;
   /// Closed since the last checkpoint began.
   std::set<SegmentId> unrecorded_closed_ids_;
+  /// In the order of their closing.
+  std::deque<DeferredIndex> deferred_indexes_;
+  /// When the last two transient segments were closed, the later one last.
+  std::array<std::optional<TimePoint>, 2> rotation_times_;
+  /// When a segment was last freed soon after its closing.
+  std::optional<TimePoint> early_release_time_;
   std::set<SegmentId> output_segment_ids_;
   /// Their files cannot be opened, so they are outside the pool until the next start.
   std::set<SegmentId> unopenable_segment_ids_;

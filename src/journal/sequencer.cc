@@ -40,7 +40,8 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
   if (!is_running_) return std::nullopt;
   Progress progress{.durable_sequence = durable_sequence_,
                     .group_count = group_count_,
-                    .active_lane_count = active_lane_count_};
+                    .active_lane_count = active_lane_count_,
+                    .last_group_bytes = group_bytes_};
   if (queue_.is_writing()) {
     lanes_[lane_index].is_waiting |= has_mutations;
     progress.staging_deadline =
@@ -97,6 +98,11 @@ Sequencer::Group Sequencer::start_group(TimePoint now) {
 Sequencer::Group Sequencer::form_group(TimePoint now) {
   Group group{queue_.start_group()};
   if (group.writes.empty()) return group;
+  group_bytes_ = 0;
+  for (const SegmentWrite& write : group.writes) {
+    for (const Bytes& part : write.parts) group_bytes_ += part.size();
+  }
+  heads_.retire_head_before_split(group_bytes_);
   group.directory_lock = directory_lock_;
   group_start_time_ = now;
   ++group_count_;
@@ -108,10 +114,8 @@ Sequencer::Group Sequencer::finish_group(TimePoint now) {
   if (!is_running_) return {};
   const size_t first_index = durable_batches_.size();
   queue_.finish_group(now, durable_batches_);
-  uint64_t group_bytes = 0;
   for (const DurableBatch& batch : std::span(durable_batches_).subspan(first_index)) {
     statistics_.appended_bytes += batch.log_bytes;
-    group_bytes += batch.header.get_batch_bytes();
   }
   const uint64_t previous_sequence =
       std::exchange(durable_sequence_, durable_batches_.back().header.sequence);
@@ -123,9 +127,9 @@ Sequencer::Group Sequencer::finish_group(TimePoint now) {
       (std::min(duration, 2 * group_duration_) - group_duration_) / kAveragedGroupCount;
   record_trace({TraceEvent::kGroupWritten, 0, durable_sequence_,
                 static_cast<uint64_t>(duration.count()), now});
-  statistics_.written_bytes += group_bytes;
+  statistics_.written_bytes += group_bytes_;
   statistics_.flush_latency_ns.record(duration.count());
-  statistics_.batch_bytes.record(group_bytes);
+  statistics_.batch_bytes.record(group_bytes_);
   if (!is_journal_polling_ || heads_.has_retired_segment() ||
       heads_.get_admission() != Admission::kAll) {
     report_change();

@@ -24,6 +24,8 @@ class Sequencer {
     std::optional<TimePoint> staging_deadline;
     /// The lanes that had batches in the last durable group, or after it.
     size_t active_lane_count = 0;
+    /// The size of the last group that has started.
+    uint64_t last_group_bytes = 0;
   };
   struct Group {
     std::vector<SegmentWrite> writes;
@@ -129,6 +131,7 @@ class Sequencer {
   WriteQueue queue_;
   uint64_t group_count_ = 0;
   TimePoint group_start_time_;
+  uint64_t group_bytes_ = 0;
   /// A moving average.
   Duration group_duration_{};
   size_t active_lane_count_ = 0;

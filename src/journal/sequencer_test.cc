@@ -11,7 +11,8 @@ class SequencerTest : public testing::Test {
   static constexpr uint64_t kPayloadBytes = 3 * kBlockBytes;
 
   SequencerTest() {
-    sequencer_.start({}, [] {}, [] {});
+    sequencer_.start(
+        {}, [] {}, [] {});
     sequencer_.update_supply({{.segment_id = 0}, {.segment_id = 1}}, 10, 0);
     for (size_t index = 0; index < batches_.size(); ++index) sequencer_.add_lane(index, [] {});
   }
@@ -39,8 +40,12 @@ class SequencerTest : public testing::Test {
   }
   std::vector<SegmentId> take_retired_segments() {
     const uint64_t sequence = sequencer_.get_watermark().batch_sequence;
-    return sequencer_.access_heads(
-        [&](HeadTable& heads) { return heads.take_retired_segments(sequence); });
+    std::vector<SegmentId> segment_ids;
+    sequencer_.access_heads([&](HeadTable& heads) {
+      for (const Head& head : heads.take_retired_heads(sequence))
+        segment_ids.push_back(head.segment_id);
+    });
+    return segment_ids;
   }
 
   Sequencer sequencer_{{.segment_bytes = 10 * kBlockBytes}, {}, nullptr};
