@@ -59,9 +59,10 @@ void BatchPlanner::add_mutation(const SharedLogPointer& log, Mutation mutation) 
   if (!std::exchange(staging.is_pending, true)) pending_logs_.push_back(log);
 }
 
-bool BatchPlanner::has_urgent_mutations() const {
-  return std::ranges::any_of(pending_logs_, [](const SharedLogPointer& log) {
-    return std::max(log->staging.urgent_ticket, log->staging.awaited_ticket) > log->staging.ticket;
+bool BatchPlanner::has_urgent_mutations(uint64_t max_queued_bytes) const {
+  return std::ranges::any_of(pending_logs_, [=](const SharedLogPointer& log) {
+    return log->staging.queued_bytes <= max_queued_bytes &&
+           std::max(log->staging.urgent_ticket, log->staging.awaited_ticket) > log->staging.ticket;
   });
 }
 
@@ -111,10 +112,11 @@ uint64_t BatchPlanner::get_max_share(const SharedLog& log, TimePoint now) const 
 
 /// Max-min fairness: the lightest logs are served completely, and the others split the rest.
 void BatchPlanner::fill_batch(Batch& batch, Admission admission, uint64_t group_number,
-                              TimePoint now) {
+                              uint64_t max_queued_bytes, TimePoint now) {
   demands_.clear();
   for (size_t index = 0; index < pending_logs_.size(); ++index) {
     const SharedLog& log = *pending_logs_[index];
+    if (log.staging.queued_bytes > max_queued_bytes) continue;
     const RetentionClass retention = get_class(log);
     if (retention == class_ || log.staging.queued_bytes == 0 || admission != Admission::kAll ||
         (retention == RetentionClass::kTransient && includes_transient_logs_)) {

@@ -28,15 +28,18 @@ class BatchPlanner {
 
   void add_mutation(const SharedLogPointer& log, Mutation mutation);
   bool has_mutations() const { return !pending_logs_.empty(); }
-  /// Returns false if only lazy mutations are queued.
-  bool has_urgent_mutations() const;
+  /// Returns false if only lazy mutations are queued. Ignores each log that has queued more than
+  /// `max_queued_bytes`.
+  bool has_urgent_mutations(uint64_t max_queued_bytes = UINT64_MAX) const;
 
   /// Returns the next class that has log bytes. They take turns, because a batch goes to one
   /// segment.
   RetentionClass choose_class(bool separates_expendable_log);
-  /// Shares `batch` among the logs of the chosen class, and those without log bytes. A log's
-  /// limit covers all batches with the same `group_number`.
-  void fill_batch(Batch& batch, Admission admission, uint64_t group_number, TimePoint now);
+  /// Shares `batch` among the logs of the chosen class, and those without log bytes, unless they
+  /// have queued more than `max_queued_bytes`. A log's limit covers all batches with the same
+  /// `group_number`.
+  void fill_batch(Batch& batch, Admission admission, uint64_t group_number,
+                  uint64_t max_queued_bytes, TimePoint now);
 
  private:
   RetentionClass get_class(const SharedLog& log) const;

@@ -95,6 +95,20 @@ TEST_F(FairnessTest, OverloadedLanesShareOneGroupOfBoundedSize) {
   EXPECT_LE(group_bytes, 3 * options.max_batch_bytes);
 }
 
+TEST_F(FairnessTest, QuietLogOnAnOverloadedLaneJoinsTheNextGroup) {
+  start();
+  for (uint64_t id = 1; id <= 12; ++id) {
+    for (int index = 0; index < 500; ++index) append(id, 16'000);
+  }
+  append_durably(0, 1500);
+  for (int index = 0; index < 5; ++index) {
+    // Late in a group's write, after the lanes' deadline.
+    world.run_for(kWriteLatency * 8 / 10);
+    ASSERT_EQ(count_batches_to_commit(0, 1500), 1);
+  }
+  EXPECT_LT(get_flushed_bytes(3), 500 * 16'000);
+}
+
 TEST_F(FairnessTest, ServesTenThousandLogs) {
   start();
   for (uint64_t id = 0; id < 10'000; ++id) append(id, 1500);

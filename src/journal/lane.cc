@@ -13,11 +13,26 @@ namespace {
 constexpr Duration kLazyDelay = std::chrono::milliseconds(50);
 /// This much log is staged without waiting for the deadline. Less would add too much padding.
 constexpr uint64_t kEarlyBatchBytes = 64 * kKiB;
-/// Early batches leave a quiet log this part of the lane's share of a group.
-constexpr uint64_t kDeadlineBatchDivisor = 4;
+/// A log that has queued no more than this is quiet, and is staged even if its lane's share is
+/// full.
+constexpr uint64_t kMaxQuietBytes = 16 * kKiB;
+/// The batch that fills a lane's share of a group can exceed it by this part, and so can quiet
+/// logs.
+constexpr uint64_t kExcessShareDivisor = 4;
 /// The active lanes share this many times max_batch_bytes per group, so that an overload lengthens
 /// a quiet log's write no more on a machine with many lanes.
 constexpr uint64_t kGroupBatchCount = 2;
+/// After a group of half this size, groups are long, and the lanes share only this. See
+/// journal/fair-lanes.md for the throughput and the latency at other values.
+constexpr uint64_t kLongGroupBytes = 2 * kMiB;
+
+uint64_t compute_lane_share(uint64_t max_batch_bytes, size_t lane_count, bool are_groups_long) {
+  const uint64_t share_bytes =
+      max_batch_bytes * kGroupBatchCount / std::max<uint64_t>(lane_count, kGroupBatchCount);
+  if (!are_groups_long) return share_bytes;
+  return std::min(share_bytes,
+                  std::max(kLongGroupBytes, max_batch_bytes) / std::max<size_t>(lane_count, 1));
+}
 
 }  // namespace
 
@@ -107,8 +122,9 @@ void Lane::update() {
     has_missed_deadline = queue_time_ && !is_deadline_handled_;
     group_bytes_ = 0;
     is_deadline_handled_ = false;
-    max_group_bytes_ = context_->limits.max_batch_bytes * kGroupBatchCount /
-                       std::max<uint64_t>(progress->active_lane_count, kGroupBatchCount);
+    are_groups_long_ = progress->last_group_bytes >= kLongGroupBytes / 2;
+    max_group_bytes_ = compute_lane_share(context_->limits.max_batch_bytes,
+                                          progress->active_lane_count, are_groups_long_);
   }
   if (has_mutations) {
     loop_.allow_polling();
@@ -126,6 +142,12 @@ void Lane::update() {
 
 bool Lane::is_staging_due(TimePoint deadline, TimePoint now) {
   if (deadline == TimePoint::max()) return false;
+  // A quiet log must not miss a long group by arriving after the deadline.
+  if (are_groups_long_ &&
+      group_bytes_ < max_group_bytes_ + 2 * max_group_bytes_ / kExcessShareDivisor &&
+      planner_.has_urgent_mutations(kMaxQuietBytes)) {
+    return true;
+  }
   if (now < deadline) {
     deadline_timer_->start(deadline - now);
   } else if (!std::exchange(is_deadline_handled_, true)) {
@@ -152,22 +174,25 @@ void Lane::acknowledge_batches() {
 
 void Lane::stage_batches(TimePoint now) {
   const uint64_t max_bytes = align_up(std::max(subtract_saturating(max_group_bytes_, group_bytes_),
-                                               max_group_bytes_ / kDeadlineBatchDivisor));
+                                               max_group_bytes_ / kExcessShareDivisor));
+  const bool is_share_full =
+      are_groups_long_ && group_bytes_ >= max_group_bytes_ && deadline_timer_;
   std::bitset<kRetentionClassCount> staged_classes;
   while (has_due_mutations()) {
     const RetentionClass retention = planner_.choose_class(context_->separates_expendable_log);
     if (staged_classes[static_cast<size_t>(retention)]) break;
     staged_classes.set(static_cast<size_t>(retention));
-    stage_batch(retention, max_bytes, now);
+    stage_batch(retention, max_bytes, is_share_full ? kMaxQuietBytes : UINT64_MAX, now);
   }
   new_bytes_ = 0;
   queue_time_.reset();
 }
 
-void Lane::stage_batch(RetentionClass retention, uint64_t max_bytes, TimePoint now) {
+void Lane::stage_batch(RetentionClass retention, uint64_t max_bytes, uint64_t max_queued_bytes,
+                       TimePoint now) {
   const auto stage = [&](uint64_t free_bytes, Admission admission) -> const Batch& {
     batch_.open(std::min(free_bytes, max_bytes));
-    planner_.fill_batch(batch_, admission, group_number_, now);
+    planner_.fill_batch(batch_, admission, group_number_, max_queued_bytes, now);
     return batch_;
   };
   Sequencer& sequencer = context_->sequencer;

@@ -74,7 +74,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void acknowledge_batches();
   /// Stages a batch per retention class.
   void stage_batches(TimePoint now);
-  void stage_batch(RetentionClass retention, uint64_t max_bytes, TimePoint now);
+  void stage_batch(RetentionClass retention, uint64_t max_bytes, uint64_t max_queued_bytes,
+                   TimePoint now);
 
   JournalPort& port_;
   const std::shared_ptr<LaneContext> context_;
@@ -90,6 +91,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   uint64_t group_bytes_ = 0;
   uint64_t max_group_bytes_ = 0;
   bool is_deadline_handled_ = false;
+  bool are_groups_long_ = false;
   /// The log bytes that were queued since staging_time_, and when the first reason to write was.
   uint64_t new_bytes_ = 0;
   std::optional<TimePoint> queue_time_;

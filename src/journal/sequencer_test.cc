@@ -11,8 +11,7 @@ class SequencerTest : public testing::Test {
   static constexpr uint64_t kPayloadBytes = 3 * kBlockBytes;
 
   SequencerTest() {
-    sequencer_.start(
-        {}, [] {}, [] {});
+    sequencer_.start({}, [] {}, [] {});
     sequencer_.update_supply({{.segment_id = 0}, {.segment_id = 1}}, 10, 0);
     for (size_t index = 0; index < batches_.size(); ++index) sequencer_.add_lane(index, [] {});
   }
