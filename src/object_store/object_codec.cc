@@ -1,20 +1,24 @@
 #include "object_store/object_codec.h"
 
+#include <lz4.h>
 #include <zstd.h>
 
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/zero_suppression.h"
 
 namespace walwitness {
 namespace {
 
 constexpr uint32_t kObjectMagic = 0x424f5757;  // "WWOB"
 constexpr uint32_t kObjectVersion = 1;
-/// See journal/wal-compression.md for the other levels.
-constexpr int kCompressionLevel = 1;
-/// A part of the log with this many bytes becomes a block without a copy.
-constexpr size_t kMinSharedBytes = 64 * kKiB;
+/// The first byte of a block with zero suppression and LZ4. No zstd frame starts with it.
+constexpr char kLz4Tag = 1;
+/// A block and its compression's buffers stay in the core's cache.
+constexpr size_t kBlockBytes = 128 * kKiB;
+constexpr size_t kMaxSuppressedBytes =
+    get_bitmap_bytes(kMaxObjectBlockBytes) + kMaxObjectBlockBytes;
 
 struct [[gnu::packed]] ObjectHeader {
   uint32_t magic;
@@ -39,61 +43,60 @@ ObjectHeader create_header(const ObjectId& id, size_t block_count) {
           id.term.value, id.begin_lsn.value, id.end_lsn.value, static_cast<uint32_t>(block_count)};
 }
 
-uint32_t compute_block_checksum(Lsn begin_lsn, std::span<const Bytes> log) {
-  uint32_t checksum = compute_checksum(view_as_bytes(begin_lsn.value));
-  for (const Bytes& part : log) checksum = compute_checksum(part.view(), checksum);
-  return checksum;
+uint32_t compute_block_checksum(Lsn begin_lsn, std::string_view log) {
+  return compute_checksum(log, compute_checksum(view_as_bytes(begin_lsn.value)));
 }
 
-/// Returns the shorter of `log` and its zstd frame.
-Bytes compress_log(const Bytes& log) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  thread_local std::string output(ZSTD_compressBound(kMaxObjectBlockBytes), '\0');
-  const size_t size = ZSTD_compressCCtx(context.get(), output.data(), output.size(), log.data(),
-                                        log.size(), kCompressionLevel);
-  CHECK(ZSTD_isError(size) == 0, "cannot compress size={}: {}", log.size(),
-        ZSTD_getErrorName(size));
-  return size < log.size() ? Bytes(output.substr(0, size)) : log;
+/// Returns this thread's buffer for the zero-suppressed log of a block.
+char* get_suppression_buffer() {
+  thread_local const Buffer buffer(kMaxSuppressedBytes);
+  return buffer.data();
+}
+
+/// Returns the shorter of `log` and its compressed form.
+Bytes compress_log(std::string_view log) {
+  thread_local const Buffer output(kBlockBytes);
+  char* const suppressed = get_suppression_buffer();
+  const auto suppressed_bytes = static_cast<int>(suppress_zeros(log, suppressed));
+  output.data()[0] = kLz4Tag;
+  // The result is 0 if the capacity does not suffice.
+  const int size = LZ4_compress_default(suppressed, output.data() + 1, suppressed_bytes,
+                                        std::max(static_cast<int>(log.size()) - 2, 0));
+  return Bytes(size > 0 ? std::string(output.data(), size + 1) : std::string(log));
+}
+
+/// Returns false unless `stored` fills `log`.
+bool decompress_log(std::string_view stored, std::span<char> log) {
+  if (stored.front() != kLz4Tag)
+    return ZSTD_decompress(log.data(), log.size(), stored.data(), stored.size()) == log.size();
+  char* const suppressed = get_suppression_buffer();
+  const int size = LZ4_decompress_safe(stored.data() + 1, suppressed,
+                                       static_cast<int>(stored.size() - 1), kMaxSuppressedBytes);
+  return size >= 0 && restore_zeros({suppressed, static_cast<size_t>(size)}, log);
 }
 
 }  // namespace
 
-std::vector<ObjectBlock> create_blocks(Lsn begin_lsn, std::span<const Bytes> log,
-                                       BlockCompression compression) {
+std::vector<ObjectBlock> create_blocks(Lsn begin_lsn, std::span<const Bytes> log) {
   std::vector<ObjectBlock> blocks;
-  const auto add_block = [&](const Bytes& block_log) {
-    if (block_log.empty()) return;
-    blocks.push_back(
-        {begin_lsn, static_cast<uint32_t>(block_log.size()),
-         compute_block_checksum(begin_lsn, {&block_log, 1}),
-         compression == BlockCompression::kZstd ? compress_log(block_log) : block_log});
+  std::string block_log;
+  block_log.reserve(kBlockBytes);
+  const auto add_block = [&] {
+    blocks.push_back({begin_lsn, static_cast<uint32_t>(block_log.size()),
+                      compute_block_checksum(begin_lsn, block_log), compress_log(block_log)});
     begin_lsn += block_log.size();
+    block_log.clear();
   };
-  std::string copied_log;
-  for (Bytes part : log) {
-    while (!part.empty()) {
-      const Bytes piece = part.slice(0, kMaxObjectBlockBytes - copied_log.size());
-      part.remove_prefix(piece.size());
-      if (copied_log.empty() && piece.size() >= kMinSharedBytes) {
-        add_block(piece);
-        continue;
-      }
-      copied_log += piece.view();
-      if (copied_log.size() >= 2 * kMinSharedBytes) add_block(Bytes(std::exchange(copied_log, {})));
+  for (const Bytes& part : log) {
+    for (std::string_view rest = part.view(); !rest.empty();) {
+      const std::string_view piece = rest.substr(0, kBlockBytes - block_log.size());
+      block_log += piece;
+      rest.remove_prefix(piece.size());
+      if (block_log.size() == kBlockBytes) add_block();
     }
   }
-  add_block(Bytes(std::move(copied_log)));
+  if (!block_log.empty()) add_block();
   return blocks;
-}
-
-ObjectBlock create_block_from_frame(Lsn begin_lsn, std::span<const Bytes> log, Bytes frame) {
-  size_t log_bytes = 0;
-  for (const Bytes& part : log) log_bytes += part.size();
-  CHECK(!frame.empty() && frame.size() < log_bytes && log_bytes <= kMaxObjectBlockBytes,
-        "frame_bytes={} is invalid for log_bytes={}", frame.size(), log_bytes);
-  return {begin_lsn, static_cast<uint32_t>(log_bytes), compute_block_checksum(begin_lsn, log),
-          std::move(frame)};
 }
 
 std::vector<Bytes> encode_object(const ObjectId& id, std::span<const ObjectBlock> blocks) {
@@ -157,18 +160,15 @@ Result<std::vector<ObjectBlock>> decode_object(const ObjectId& id, const Bytes& 
 Result<Bytes> read_block(const ObjectBlock& block) {
   Bytes log = block.stored;
   if (log.size() != block.log_bytes) {
-    thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
-        ZSTD_createDCtx(), ZSTD_freeDCtx);
     const Buffer output(block.log_bytes);
-    const size_t size =
-        ZSTD_decompressDCtx(context.get(), output.data(), output.size(), log.data(), log.size());
-    if (size != block.log_bytes) {
-      return make_error(ErrorCode::kCorruption, "the block at lsn={} has no zstd frame of {} bytes",
-                        block.begin_lsn, block.log_bytes);
+    if (!decompress_log(log.view(), {output.data(), output.size()})) {
+      return make_error(ErrorCode::kCorruption,
+                        "the block at lsn={} does not decompress to {} bytes", block.begin_lsn,
+                        block.log_bytes);
     }
-    log = output.share(0, size);
+    log = output.share(0, output.size());
   }
-  if (compute_block_checksum(block.begin_lsn, {&log, 1}) != block.checksum) {
+  if (compute_block_checksum(block.begin_lsn, log.view()) != block.checksum) {
     return make_error(ErrorCode::kCorruption, "the block at lsn={} has a wrong checksum",
                       block.begin_lsn);
   }

@@ -17,9 +17,9 @@ ObjectId create_id(uint64_t log_bytes) {
   return {0xc1, "orders", SystemId{0x5d}, Term{3}, Lsn{0x1000000}, Lsn{0x1000000 + log_bytes}};
 }
 
-std::string encode_log(const std::vector<Bytes>& log, BlockCompression compression) {
+std::string encode_log(const std::vector<Bytes>& log) {
   const ObjectId id = create_id(join_parts(log).size());
-  return join_parts(encode_object(id, create_blocks(id.begin_lsn, log, compression)));
+  return join_parts(encode_object(id, create_blocks(id.begin_lsn, log)));
 }
 
 TEST(ObjectKeyTest, AcceptsOnlyKeysThatStayBelowThePrefix) {
@@ -61,19 +61,36 @@ TEST(ObjectCodecTest, ReturnsTheLogForAnyDivisionIntoParts) {
       part = Bytes(std::move(text));
     }
     const std::string expected = join_parts(log);
-    const Bytes object(
-        encode_log(log, round % 2 == 0 ? BlockCompression::kZstd : BlockCompression::kNone));
+    const Bytes object(encode_log(log));
+    EXPECT_TRUE(object.view() == encode_log({Bytes(expected)}));
     EXPECT_TRUE(join_parts(get_value(read_object_log(create_id(expected.size()), object))) ==
                 expected);
   }
 }
 
-TEST(ObjectCodecTest, StoresAnExistingFrame) {
+TEST(ObjectCodecTest, CompressesZerosAndRepetitionsAndStoresOtherLogUnchanged) {
+  std::mt19937 random(1);
+  std::string noise(4096, '\0');
+  std::ranges::generate(noise, [&] { return static_cast<char>(1 + random() % 255); });
+  std::string sparse_noise = noise;
+  for (char& byte : sparse_noise) byte = random() % 4 == 0 ? byte : '\0';
+  const auto get_stored_log = [](const std::string& log) {
+    return create_blocks(Lsn{}, std::array{Bytes(log)}).at(0).stored;
+  };
+
+  EXPECT_EQ(get_stored_log(noise).view(), noise);
+  EXPECT_EQ(get_stored_log("d").view(), "d");
+  EXPECT_LT(get_stored_log(sparse_noise).size(), noise.size() * 2 / 5);
+  EXPECT_LT(get_stored_log(noise + noise + noise).size(), noise.size() * 5 / 4);
+}
+
+TEST(ObjectCodecTest, ReadsAZstdFrame) {
   const std::vector<Bytes> log{Bytes(std::string(500, 'a')), Bytes(std::string(500, 'b'))};
   std::string frame(100, '\0');
   frame.resize(ZSTD_compress(frame.data(), frame.size(), join_parts(log).data(), 1000, 1));
   const ObjectId id = create_id(1000);
-  const ObjectBlock block = create_block_from_frame(id.begin_lsn, log, Bytes(frame));
+  ObjectBlock block = create_blocks(id.begin_lsn, log).at(0);
+  block.stored = Bytes(frame);
   const Bytes object(join_parts(encode_object(id, {&block, 1})));
 
   EXPECT_TRUE(object.view().ends_with(frame));
@@ -81,16 +98,15 @@ TEST(ObjectCodecTest, StoresAnExistingFrame) {
 }
 
 TEST(ObjectCodecTest, ReturnsNoWrongLogAfterABitFlipOrTruncation) {
-  const std::string log = std::string(200, 'a') + "debit";
-  for (const auto compression : {BlockCompression::kNone, BlockCompression::kZstd}) {
-    const std::string object = encode_log({Bytes(log)}, compression);
+  for (const std::string& log : {std::string("debit"), std::string(200, 'a') + "debit"}) {
+    const std::string object = encode_log({Bytes(log)});
     const auto read_log = [&](std::string text) {
       return read_object_log(create_id(log.size()), Bytes(std::move(text)));
     };
     for (size_t bit_index = 0; bit_index < object.size() * 8; ++bit_index) {
       std::string damaged = object;
       damaged[bit_index / 8] = static_cast<char>(damaged[bit_index / 8] ^ (1 << bit_index % 8));
-      // A zstd frame has unused bits.
+      // Different LZ4 blocks can hold the same log.
       const auto result = read_log(damaged);
       EXPECT_TRUE(result ? join_parts(*result) == log
                          : result.error().code == ErrorCode::kCorruption);
@@ -101,7 +117,7 @@ TEST(ObjectCodecTest, ReturnsNoWrongLogAfterABitFlipOrTruncation) {
 }
 
 TEST(ObjectCodecTest, RefusesAnotherKeyOrVersion) {
-  std::string object = encode_log({Bytes("debit")}, BlockCompression::kNone);
+  std::string object = encode_log({Bytes("debit")});
   ObjectId id = create_id(5);
   id.term = Term{4};
   EXPECT_EQ(get_error_code(decode_object(id, Bytes(object))), ErrorCode::kCorruption);

@@ -107,7 +107,7 @@ void Uploader::encode_log(Upload& upload) {
   context_.shard.offload.encoder.submit_job(
       upload.lifetime,
       [id = upload.id, log = std::exchange(upload.parts, {})] {
-        return encode_object(id, create_blocks(id.begin_lsn, log, BlockCompression::kZstd));
+        return encode_object(id, create_blocks(id.begin_lsn, log));
       },
       [this, &upload](std::vector<Bytes> object) {
         uint64_t object_bytes = 0;
