@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/record_delta.h"
 #include "base/zero_suppression.h"
 
 namespace walwitness {
@@ -13,10 +14,13 @@ namespace {
 
 constexpr uint32_t kObjectMagic = 0x424f5757;  // "WWOB"
 constexpr uint32_t kObjectVersion = 1;
-/// The first byte of a block with zero suppression and LZ4. No zstd frame starts with it.
+/// The first byte of a block with record deltas, zero suppression and LZ4. No zstd frame has it.
 constexpr char kLz4Tag = 1;
 /// A block and its compression's buffers stay in the core's cache.
 constexpr size_t kBlockBytes = 128 * kKiB;
+/// If the two filters leave at most this share, LZ4 finds little more, and only copies.
+constexpr size_t kMaxFilteredPercent = 42;
+constexpr int kCopyingLz4Acceleration = 65537;
 constexpr size_t kMaxSuppressedBytes =
     get_bitmap_bytes(kMaxObjectBlockBytes) + kMaxObjectBlockBytes;
 
@@ -47,32 +51,44 @@ uint32_t compute_block_checksum(Lsn begin_lsn, std::string_view log) {
   return compute_checksum(log, compute_checksum(view_as_bytes(begin_lsn.value)));
 }
 
-/// Returns this thread's buffer for the zero-suppressed log of a block.
-char* get_suppression_buffer() {
-  thread_local const Buffer buffer(kMaxSuppressedBytes);
-  return buffer.data();
+/// The intermediate results of one thread's compression or decompression.
+struct CodecBuffers {
+  Buffer deltas{kMaxObjectBlockBytes};
+  Buffer suppressed{kMaxSuppressedBytes};
+};
+
+const CodecBuffers& get_codec_buffers() {
+  thread_local const CodecBuffers buffers;
+  return buffers;
 }
 
 /// Returns the shorter of `log` and its compressed form.
-Bytes compress_log(std::string_view log) {
-  thread_local const Buffer output(kBlockBytes);
-  char* const suppressed = get_suppression_buffer();
-  const auto suppressed_bytes = static_cast<int>(suppress_zeros(log, suppressed));
-  output.data()[0] = kLz4Tag;
+Bytes compress_log(Lsn begin_lsn, std::string_view log) {
+  const auto& [deltas, suppressed] = get_codec_buffers();
+  const size_t suppressed_bytes =
+      suppress_zeros(encode_record_deltas(begin_lsn.value, log, deltas.data()), suppressed.data());
+  const bool is_small = 100 * suppressed_bytes <= kMaxFilteredPercent * log.size();
+  char* const output = deltas.data();
+  output[0] = kLz4Tag;
   // The result is 0 if the capacity does not suffice.
-  const int size = LZ4_compress_default(suppressed, output.data() + 1, suppressed_bytes,
-                                        std::max(static_cast<int>(log.size()) - 2, 0));
-  return Bytes(size > 0 ? std::string(output.data(), size + 1) : std::string(log));
+  const int size = LZ4_compress_fast(
+      suppressed.data(), output + 1, static_cast<int>(suppressed_bytes),
+      std::max(static_cast<int>(log.size()) - 2, 0), is_small ? kCopyingLz4Acceleration : 1);
+  return Bytes(size > 0 ? std::string(output, size + 1) : std::string(log));
 }
 
 /// Returns false unless `stored` fills `log`.
-bool decompress_log(std::string_view stored, std::span<char> log) {
+bool decompress_log(Lsn begin_lsn, std::string_view stored, std::span<char> log) {
   if (stored.front() != kLz4Tag)
     return ZSTD_decompress(log.data(), log.size(), stored.data(), stored.size()) == log.size();
-  char* const suppressed = get_suppression_buffer();
-  const int size = LZ4_decompress_safe(stored.data() + 1, suppressed,
+  const auto& [deltas, suppressed] = get_codec_buffers();
+  const int size = LZ4_decompress_safe(stored.data() + 1, suppressed.data(),
                                        static_cast<int>(stored.size() - 1), kMaxSuppressedBytes);
-  return size >= 0 && restore_zeros({suppressed, static_cast<size_t>(size)}, log);
+  if (size < 0 ||
+      !restore_zeros({suppressed.data(), static_cast<size_t>(size)}, {deltas.data(), log.size()}))
+    return false;
+  decode_record_deltas(begin_lsn.value, {deltas.data(), log.size()}, log.data());
+  return true;
 }
 
 }  // namespace
@@ -83,7 +99,8 @@ std::vector<ObjectBlock> create_blocks(Lsn begin_lsn, std::span<const Bytes> log
   block_log.reserve(kBlockBytes);
   const auto add_block = [&] {
     blocks.push_back({begin_lsn, static_cast<uint32_t>(block_log.size()),
-                      compute_block_checksum(begin_lsn, block_log), compress_log(block_log)});
+                      compute_block_checksum(begin_lsn, block_log),
+                      compress_log(begin_lsn, block_log)});
     begin_lsn += block_log.size();
     block_log.clear();
   };
@@ -161,7 +178,7 @@ Result<Bytes> read_block(const ObjectBlock& block) {
   Bytes log = block.stored;
   if (log.size() != block.log_bytes) {
     const Buffer output(block.log_bytes);
-    if (!decompress_log(log.view(), {output.data(), output.size()})) {
+    if (!decompress_log(block.begin_lsn, log.view(), {output.data(), output.size()})) {
       return make_error(ErrorCode::kCorruption,
                         "the block at lsn={} does not decompress to {} bytes", block.begin_lsn,
                         block.log_bytes);

@@ -24,8 +24,9 @@ struct ObjectBlock {
   Lsn get_end_lsn() const { return begin_lsn + log_bytes; }
 };
 
-/// Returns the compressed blocks of the concatenated `log`, which starts at `begin_lsn`. They do not
-/// depend on its division into parts. This takes about 1 ms per MiB, so call it off the event loops.
+/// Returns the compressed blocks of the concatenated `log`, which starts at `begin_lsn`. They do
+/// not depend on its division into parts. This takes about 1 ms per MiB, so call it off the event
+/// loops.
 std::vector<ObjectBlock> create_blocks(Lsn begin_lsn, std::span<const Bytes> log);
 
 /// Returns the parts of the object. Requires that `blocks` cover the range of `id` in order.
