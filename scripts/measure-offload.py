@@ -3,11 +3,13 @@
 
 Runs `walwitness-bench witness` with PostgreSQL's protocol and TLS against a log host whose object
 store is a directory. One of the two standbys of every stream is offline. Run it from the project's
-root. See docs/object-store.md.
+root. Prints a line per phase for scripts/render-performance.py, and the p99 in ms of each window to
+stderr. See docs/performance.md.
 """
 import argparse
 import json
 import socket
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -18,9 +20,8 @@ from typing import Any
 BENCH_PROGRAM = "build/release/bin/walwitness-bench"
 STREAM_COUNT = 40
 WINDOW_SECONDS = 2
-REPORT_FIELDS = """valid failed_commits broken_slots mb_per_s p99_us offline_p99_us catch_up_p99_us
-    catch_up_backlog_mb catch_up_loaded_mb_per_s catch_up_start_s catch_up_end_s peak_live_ratio
-    disk_bytes_per_log_byte witness_cpu_cores witness_rss_mb cpu_steal_percent errors""".split()
+# The phase of a store that is down includes the uploads that it has delayed.
+STORE_RECOVERY_SECONDS = 4.5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -51,7 +52,7 @@ def build_command(arguments: argparse.Namespace, etcd_url: str, store: Path) -> 
         BENCH_PROGRAM, "witness", "--json", "--tls", f"--directory={arguments.directory}",
         f"--postgres-wal={arguments.wal}", f"--rate={arguments.rate}", f"--streams={STREAM_COUNT}",
         f"--window={WINDOW_SECONDS}s", f"--scratch-etcd={etcd_url}",
-        f"--stream-skew={arguments.stream_skew}",
+        f"--stream-skew={arguments.stream_skew}", "--poll-duration=500us",
         f"--duration={arguments.before + arguments.outage + arguments.after}s",
         f"--witness-flags=--capacity {arguments.capacity} --object-store file://{store}"]
     if arguments.outage > 0:
@@ -95,22 +96,55 @@ def run_benchmark(arguments: argparse.Namespace, scratch: Path) -> Any:
         etcd.wait()
 
 
+def split_windows(arguments: argparse.Namespace, report: Any) -> dict[str, list[float]]:
+    """Returns the p99 in ms over all streams of each window, by the phase in which it ends."""
+    return_seconds = arguments.before + arguments.outage
+    phases: dict[str, list[float]] = {}
+    for index, window in enumerate(report["windows"]):
+        end_seconds = (index + 1) * WINDOW_SECONDS
+        outage_seconds = end_seconds - arguments.before
+        if arguments.outage == 0:
+            phase = "control"
+        elif outage_seconds <= 0:
+            phase = "before"
+        elif end_seconds > return_seconds:
+            phase = "return"
+        elif (arguments.store_down_at is not None and 0 < outage_seconds - arguments.store_down_at
+              <= arguments.store_down_for + STORE_RECOVERY_SECONDS):
+            phase = "store-down"
+        else:
+            phase = "outage"
+        phases.setdefault(phase, []).append(min(window["p99_us"] / 1e3, 9999))
+    return phases
+
+
+def format_figures(phase: str, latencies: list[float], report: Any) -> str:
+    """Returns a line for scripts/render-performance.py. Only the latencies are the phase's own."""
+    figures = {"p99": statistics.median(latencies), "win": max(latencies),
+               "fail": report["failed_commits"], "broken": report.get("broken_slots", 0),
+               "steal": report["cpu_steal_percent"]}
+    if phase in ("control", "return"):
+        figures |= {"cpu": report["witness_cpu_cores"], "rss": report["witness_rss_mb"]}
+    if phase == "return":
+        figures |= {"read": report.get("catch_up_loaded_mb_per_s") or 0,
+                    "live": report["peak_live_ratio"]}
+    line = " ".join([f"offload-{phase}", *(f"{name}={round(value, 2):g}"
+                                           for name, value in figures.items())])
+    return line if report["valid"] else f"{line} INVALID: {'; '.join(report['errors'])}"
+
+
 def main() -> None:
     arguments = parse_arguments()
     with tempfile.TemporaryDirectory(dir=arguments.store_directory) as scratch:
         report = run_benchmark(arguments, Path(scratch))
-    latencies = [min(window["p99_us"] / 1e3, 9999) for window in report["windows"]]
-    outage_index = arguments.before // WINDOW_SECONDS
-    return_index = (arguments.before + arguments.outage) // WINDOW_SECONDS
-    print(f"p99 in ms of each {WINDOW_SECONDS} s")
-    for phase, values in (("before", latencies[:outage_index]),
-                          ("outage", latencies[outage_index:return_index]),
-                          ("after", latencies[return_index:])):
-        print(phase, *(f"{value:.1f}" for value in values))
-    print(*(f"{name}={report[name]}" for name in REPORT_FIELDS if name in report))
+    for phase, latencies in split_windows(arguments, report).items():
+        print(f"{phase}:", *(f"{latency:.1f}" for latency in latencies), file=sys.stderr)
+        if phase != "before":
+            print(format_figures(phase, latencies, report))
     if arguments.phases:
         print("mean us of the slowest 1%:",
-              *("{phase}={slowest_mean_us}".format(**row) for row in report["phases"]))
+              *("{phase}={slowest_mean_us}".format(**row) for row in report["phases"]),
+              file=sys.stderr)
 
 
 if __name__ == "__main__":

@@ -39,8 +39,6 @@ RUN = "walwitness-bench run --json --directory $DIR"
 POSTGRES = "tools/postgres_bench/single_primary.py --directory $DIR"
 SEARCH = "--rate 800000 --search --trials 1"
 SERIAL = "--duration 5s --streams 1 --arrival closed --concurrency 1"
-OUTAGE = "--offline-streams 40 --offline-for 8s --stream-cap 10GB --duration 30s"
-OUTAGE += " --witness-flags='--capacity 30GB'"
 # The load threads compress.
 LEDGER = "--payload ledger --threads 16"
 FAILOVER_WORKLOADS = """failover-primary failover-peak failover-40-primaries failover-silent
@@ -88,19 +86,12 @@ CASES = {
     "uneven-bulk": f"{LOAD} --rate 400000 --bulk-streams 2",
     "uneven-4mb": f"{LOAD} --rate 400000 --bulk-streams 2 --bulk-record-size 4MB --bulk-rate 20",
     "uneven-overload": f"{LOAD} --rate 3000000 --idle-streams 10 --idle-rate 200",
-    "backlog-full": f"{WITNESS} --rate 400000 --stream-skew 1.0 --idle-streams 10 --idle-rate 200"
-    " --offline-streams 40 --offline-for 28s --duration 30s --witness-flags='--capacity 12GB'",
-    "backlog-fifth": f"{WITNESS} --rate 600000 --offline-streams 8 --offline-for 38s"
-    " --duration 40s --witness-flags='--capacity 6GB'",
-    "backlog-return": f"{WITNESS} --rate 600000 --stream-skew 1.0 {OUTAGE}",
+    "backlog-fill": f"{HOST} --rate 400000 --stream-skew 0.5 --offline-streams 40 --offline-at 2s"
+    " --offline-for 17s",
+    "backlog-local": HOST.replace("--capacity 4GiB", "--capacity 16GiB") + " --rate 400000"
+    " --stream-skew 0.5 --offline-streams 40 --offline-at 2s --offline-for 8s",
     "backlog-quiet": f"{WITNESS} --rate 2000 --offline-streams 1 --offline-preload 2GB"
     " --stream-cap 4GB --offline-at 0s --offline-for 1s --duration 11s",
-    "control": f"{WITNESS} --rate 600000 --stream-skew 1.0 --duration 30s",
-    "catch-up": f"{WITNESS} --rate 400000 {OUTAGE}",
-    "catch-up-ledger": f"{WITNESS} --rate 400000 {OUTAGE} {LEDGER}",
-    "lagging-replica": f"{WITNESS} --rate 380000 --warmup 8s --duration 10s --offline-streams 1"
-    " --offline-preload 40GB --offline-at 0s --offline-for 5s --stream-cap 1TB"
-    " --catch-up-timeout 5m --witness-flags='--capacity 76GiB'",
     "read-interference": "scripts/measure-read-interference.sh $DIR 4 380000 1m:0",
     "serial": f"{WITNESS} {SERIAL}",
     "serial-probe": f"{PROBE} {SERIAL}",
