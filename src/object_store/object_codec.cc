@@ -1,7 +1,6 @@
 #include "object_store/object_codec.h"
 
 #include <lz4.h>
-#include <zstd.h>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -14,7 +13,7 @@ namespace {
 
 constexpr uint32_t kObjectMagic = 0x424f5757;  // "WWOB"
 constexpr uint32_t kObjectVersion = 1;
-/// The first byte of a block with record deltas, zero suppression and LZ4. No zstd frame has it.
+/// The first byte of a block with record deltas, zero suppression and LZ4.
 constexpr char kLz4Tag = 1;
 /// A block and its compression's buffers stay in the core's cache.
 constexpr size_t kBlockBytes = 128 * kKiB;
@@ -79,8 +78,7 @@ Bytes compress_log(Lsn begin_lsn, std::string_view log) {
 
 /// Returns false unless `stored` fills `log`.
 bool decompress_log(Lsn begin_lsn, std::string_view stored, std::span<char> log) {
-  if (stored.front() != kLz4Tag)
-    return ZSTD_decompress(log.data(), log.size(), stored.data(), stored.size()) == log.size();
+  if (stored.front() != kLz4Tag) return false;
   const auto& [deltas, suppressed] = get_codec_buffers();
   const int size = LZ4_decompress_safe(stored.data() + 1, suppressed.data(),
                                        static_cast<int>(stored.size() - 1), kMaxSuppressedBytes);

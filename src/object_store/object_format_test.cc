@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <zstd.h>
 
 #include <algorithm>
 #include <random>
@@ -84,17 +83,11 @@ TEST(ObjectCodecTest, CompressesZerosAndRepetitionsAndStoresOtherLogUnchanged) {
   EXPECT_LT(get_stored_log(noise + noise + noise).size(), noise.size() * 5 / 4);
 }
 
-TEST(ObjectCodecTest, ReadsAZstdFrame) {
-  const std::vector<Bytes> log{Bytes(std::string(500, 'a')), Bytes(std::string(500, 'b'))};
-  std::string frame(100, '\0');
-  frame.resize(ZSTD_compress(frame.data(), frame.size(), join_parts(log).data(), 1000, 1));
-  const ObjectId id = create_id(1000);
-  ObjectBlock block = create_blocks(id.begin_lsn, log).at(0);
-  block.stored = Bytes(frame);
-  const Bytes object(join_parts(encode_object(id, {&block, 1})));
-
-  EXPECT_TRUE(object.view().ends_with(frame));
-  EXPECT_EQ(join_parts(get_value(read_object_log(id, object))), join_parts(log));
+TEST(ObjectCodecTest, ReadsTheCompressedBlockOfTheManual) {
+  const std::string log = std::string(14, '\0') + "42";
+  const ObjectBlock block = create_blocks(Lsn{24}, std::array{Bytes(log)}).at(0);
+  EXPECT_EQ(block.stored.view(), std::string_view("\x01\x40\x00\xc0\x34\x32", 6));
+  EXPECT_EQ(get_value(read_block(block)).view(), log);
 }
 
 TEST(ObjectCodecTest, ReturnsNoWrongLogAfterABitFlipOrTruncation) {
