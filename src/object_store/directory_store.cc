@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/cpu_yield.h"
 #include "io/local_files.h"
 #include "io/posix_file.h"
 #include "object_store/store_marker.h"
@@ -23,7 +24,7 @@ constexpr auto kMaxTemporaryAge = std::chrono::hours(1);
 /// A put starts again if a concurrent remove deletes its empty directory.
 constexpr int kMaxPutAttemptCount = 32;
 /// Progress is recorded after each transfer of this size.
-constexpr size_t kTransferBytes = kMiB;
+constexpr size_t kTransferBytes = 256 * kKiB;
 
 /// Keeps kNotFound for a missing object.
 Error convert_path_error(Error error) {
@@ -41,6 +42,7 @@ Status write_parts(RequestMonitor& monitor, const std::string& path, FileDescrip
       if (monitor.is_cancelled()) return make_error(ErrorCode::kTimeout, "cancelled");
       RETURN_IF_ERROR(file.write(offset + index, part.view().substr(index, kTransferBytes)));
       monitor.record_progress();
+      yield_cpu();
     }
     offset += part.size();
   }
@@ -177,12 +179,15 @@ class DirectoryStore final : public BlockingStore {
     const Buffer buffer(size);
     for (size_t offset = 0; offset < size; offset += kTransferBytes) {
       const std::span target(buffer.data() + offset, std::min(kTransferBytes, size - offset));
+      // A page fault inside `read` would take the process's mmap lock, which lanes need too.
+      std::ranges::fill(target, 0);
       ASSIGN_OR_RETURN(const size_t read_bytes,
                        file.read(offset, target).map_error(convert_path_error));
       if (read_bytes < target.size()) {
         return make_error(ErrorCode::kIoError, "{} ends before its size={}", path, size);
       }
       monitor.record_progress();
+      yield_cpu();
     }
     return buffer.share(0, size);
   }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/cpu_yield.h"
 #include "base/record_delta.h"
 #include "base/zero_suppression.h"
 
@@ -107,7 +108,9 @@ std::vector<ObjectBlock> create_blocks(Lsn begin_lsn, std::span<const Bytes> log
       const std::string_view piece = rest.substr(0, kBlockBytes - block_log.size());
       block_log += piece;
       rest.remove_prefix(piece.size());
-      if (block_log.size() == kBlockBytes) add_block();
+      if (block_log.size() < kBlockBytes) continue;
+      add_block();
+      yield_cpu();
     }
   }
   if (!block_log.empty()) add_block();

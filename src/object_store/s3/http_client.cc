@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/cpu_yield.h"
 #include "object_store/store_url.h"
 
 namespace walwitness::s3 {
@@ -59,6 +60,7 @@ struct Transfer {
       transfer.progress_bytes = received_bytes + sent_bytes;
       transfer.monitor.record_progress();
     }
+    yield_cpu();
     return transfer.monitor.is_cancelled() ? 1 : 0;
   }
 

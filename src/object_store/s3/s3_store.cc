@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/cpu_yield.h"
 #include "base/exponential_delay.h"
 #include "io/base64.h"
 #include "io/openssl.h"
@@ -36,7 +37,10 @@ Result<std::string> compute_digest(const EVP_MD* algorithm, const std::vector<By
     return make_error(ErrorCode::kInvalidArgument, "OpenSSL does not provide {}: {}",
                       EVP_MD_get0_name(algorithm), take_openssl_error());
   }
-  for (const Bytes& part : parts) EVP_DigestUpdate(context.get(), part.data(), part.size());
+  for (const Bytes& part : parts) {
+    EVP_DigestUpdate(context.get(), part.data(), part.size());
+    yield_cpu();
+  }
   std::string digest(EVP_MD_get_size(algorithm), '\0');
   EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
   return digest;

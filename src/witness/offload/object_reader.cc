@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/cpu_yield.h"
 #include "object_store/store_marker.h"
 
 namespace walwitness {
@@ -103,6 +104,7 @@ void ObjectReader::decode_blocks(Download& download, size_t first_index) {
       [blocks = std::vector(first, last)]() -> Result<std::vector<Bytes>> {
         std::vector<Bytes> logs;
         for (const ObjectBlock& block : blocks) {
+          if (!logs.empty()) yield_cpu();
           Result<Bytes> log = read_block(block);
           if (!log) return make_error(log.error());
           logs.push_back(std::move(*log));

@@ -3,7 +3,7 @@
 namespace walwitness {
 namespace {
 
-/// zstd takes 300 MB/s per thread, and a host has one shard per three cores.
+/// A thread compresses 0.6 to 2 GB/s, and a host has one shard per three cores.
 constexpr size_t kMaxRunningJobCount = 2;
 
 }  // namespace
