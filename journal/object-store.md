@@ -86,3 +86,4 @@ No commit failed and no slot broke. The rows differ in their traffic too: equal 
 
 The target of 1.5 times the control is missed. Over the outage and the catch-up the host needs 5 more cores, for zstd, the store's writes to tmpfs and the returning standbys, and the commit's tail follows the machine's total use of CPU. We took no profile.
 The worst window is the first of the catch-up (10.5 to 56 ms), in which 40 standbys log in and 160 downloads start. Not tried: reusing the forwarder's frames, a cheaper codec for objects, a slow start of the downloads, and pacing by the commits' latency.
+[The profile](outage-latency.md) later showed other causes.

@@ -7,7 +7,7 @@ namespace walwitness {
 ///
 /// A write completes in a kernel thread that is bound to one CPU, and that preempts nothing. A job
 /// on that CPU would delay all commits until the end of its time slice; see
-/// journal/object-store.md. The caller loses at most a fifth of its time, also on a busy machine.
+/// journal/outage-latency.md. The caller loses at most a fifth of its time, also on a busy machine.
 void yield_cpu();
 
 }  // namespace walwitness

@@ -1,0 +1,61 @@
+# Why an outage raised the commits' tail
+
+## Problem
+
+With [offloading](object-store.md), a region's outage at 400,000 commits/s failed no commit. But its p99 was twice the control's, the first 2 s of the return had 10 to 56 ms, and the
+host used 13 cores instead of 8. The target is 1.5 times the control's worst window. We expected zstd to be the cause of all three. It caused only the last.
+
+## Method
+
+`scripts/measure-offload.py --phases` and `perf record -e cpu-clock`, on 32 vCPUs (AMD Zen 3): 40 synthetic primaries, 80 synthetic standbys, TLS, 600 MB/s of pgbench's WAL, Zipf 0.5, and a directory store on tmpfs.
+Outages of 8 to 16 s. Each figure is the p99 over all streams of a window of 2 s. The three series ran on different machines, and the write path changed between them, so compare within a series.
+
+## The profile
+
+Cores by thread, before any change, and after the change of the codec. The second also has record deltas in the forwarders.
+
+| | Control | Outage | Return | Outage, after | Return, after |
+|---|---|---|---|---|---|
+| Lanes and writer | 5.2 | 5.2 | 5.4 | 5.4 | 6.3 |
+| Forwarders | 2.1 | 1.7 | 4.9 | 0.7 | 2.0 |
+| Objects' codec | | 2.4 | 4.7 | 0.3 | 0.8 |
+| Store's threads | | 0.1 | 0.3 | 0.1 | 0.4 |
+| Total | 7.3 | 9.7 | 15.7 | 6.7 | 9.7 |
+
+## Changes
+
+| Series | Variant | Control, ms | Outage, ms | First 2 s of the return | Rest of it | Steal, % |
+|---|---|---|---|---|---|---|
+| 1 | zstd | 1.9 to 2.3 | 3.7 to 6.2 | 68; 133 | 5.2 to 11.8 | 0.2 |
+| | Zero suppression and LZ4, fewer prefetches | | 3.6 to 6.3, and once 44 | 61; 62 | 4.3 to 8.3 | 0 |
+| | No compression | | 2.9 to 6.4 | 15 | 5.0 to 9.3 | 0.1 |
+| 2 | Record deltas too | 1.8 to 2.1 | 4.3 to 5.7 | 57 | | |
+| | **And transient segments** | | 2.4 to 4.7 | 36; 74; 83 | 2.1 to 8.7 | 0 to 2.4 |
+| 3 | **And threads started in advance** | 2.0 to 2.3 | 4.6, then 3.0 to 3.5 | 7.3 | 2.4 to 4.0 | 2.5 |
+| | The same, as the machine's first run | 4.5 | 6.4 to 11.3 | 214 | 6.2 to 8.9 | 11.5 |
+| | **And a yield per block** | | 3.0 to 3.5, then 1.7 to 1.8 | 4.0; 5.1 | 2.4 to 4.3 | 1.1; 1.5 |
+| | `SCHED_IDLE` instead | | 3.4 to 4.3, then 1.6 to 1.9 | 34; 78 | 2.1 to 4.1 | 0.7; 0.2 |
+
+1. **The codec** saves 2 cores in the outage and 4 in the return, and no latency: without any compression the tail was the same.
+   On one core of a busy Zen 5, pgbench's WAL takes 0.37 bytes per byte at 4,300 MB/s, against zstd's 0.34 at 350. A ledger with UUIDs and full-page images takes 0.59 at 990 MB/s, against 0.51.
+2. **A second write per group.** The slowest commits spent 4.1 ms in the write and the wait for it, against 1.2, and the threads for further writes were busy. An outage's first objects are read from the device at a paced rate.
+   After 4 s of that, a stream's log went to the [retained segments](segment-lifetimes.md) for 30 s, although its new objects were uploaded at once. The estimate now ignores older objects while another upload can start.
+3. **Thread creation.** At the return, the slowest commits waited in their sockets. Stacks at context switches showed lanes in the store's mutex, which one of them held in `pthread_create`.
+   That maps a stack, and so waits for the downloads' page faults inside `read`. The store now starts its threads with the process, and touches a buffer before it reads into it.
+4. **Any long job delays the write.** With 0.4 cores of jobs that each ran for 8 ms, the slowest writes still took 1.7 ms instead of 0.4. Our explanation, which we did not trace: a direct write completes in a kernel thread that is bound to
+   one CPU, and waits there for the end of a job's time slice. 0.4 of 32 CPUs is just over 1% of the writes. Both a yield and `SCHED_IDLE` remove it, but an idle thread also holds locks for longer.
+   `yield_cpu` limits its own waiting to a fifth of the time, because some kernels charge a whole slice for each yield.
+
+## Not built
+
+| Option | Why |
+|---|---|
+| Storing the forwarder's frames | It could save 0.3 cores now. Messages do not end at an object's end, a stream without a current standby has none, and two uploaders would write different bytes |
+| Sending stored blocks to a standby as they are | About 1 core during a return. It ties the format of objects to that of the wire, and each block must be decompressed anyway to verify it |
+| zstd for objects at low rates | 8 to 13% fewer bytes for a few hours, for a second codec |
+
+## What remains
+
+- The first 4 s of an outage have 3.0 to 3.5 ms. The log since each standby's segment start is read from the device, and the journal grows into blocks that were never written.
+- A return has 2.4 to 4.3 ms. The forwarders and the synthetic standbys then run for milliseconds too, and do not yield.
+- A lane still creates its own worker threads on demand.
