@@ -47,12 +47,23 @@ TEST_F(OffloadClusterTest, FloorWaitsForAMirror) {
                                          SetStreamRequest{.stream = "s0", .witness_count = 2}));
   ASSERT_TRUE(wait_until([&] { return list_counted_witnesses(get_active()).size() == 2; }));
   offload_backlog();
-  // The mirror keeps committing, but no longer learns that the replica advances.
-  partition(get_active().witness.name, get_active().mirrors.at(0).name);
+  // Further log would fill the journal of the partitioned mirror, which would then be replaced.
+  append_interval_ = 1h;
+  const std::string mirror = get_active().mirrors.at(0).name;
+  partition(get_active().witness.name, mirror);
   const Lsn floor_lsn = get_node("west").node->get_status().flush_lsn;
-  expect_catch_up_without_resync();
-  world_.run_for(3 * controller_options_.offload_record_interval);
+  const Lsn end_lsn = get_node("east").node->get_status().flush_lsn;
+  get_node("west").process->resume();
+  ASSERT_TRUE(wait_until([&] {
+    const std::vector<Slot> slots = get_offload_record().slots;
+    return std::ranges::all_of(slots, [&](const Slot& slot) { return slot.flush_lsn >= end_lsn; });
+  }));
+  world_.run_for(10 * controller_options_.offload_record_interval);
+  ASSERT_EQ(get_active().mirrors.at(0).name, mirror);
   EXPECT_LE(get_offload_record().floor_lsn, floor_lsn);
+
+  world_.get_fabric().heal_all();
+  EXPECT_TRUE(wait_until([&] { return get_offload_record().floor_lsn > floor_lsn; }));
 }
 
 TEST_F(OffloadClusterTest, BacklogSurvivesAMove) {
