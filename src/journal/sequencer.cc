@@ -9,6 +9,8 @@ namespace {
 /// Lanes stage their small batches this far into the expected duration of a group. Earlier, more
 /// input misses the next group; later, the group ends first more often.
 constexpr int kStagingDeadlinePercent = 70;
+/// A lane that was alone in the last group waits for no other, and for no lock.
+constexpr int kSingleLaneDeadlinePercent = 90;
 constexpr int kAveragedGroupCount = 8;
 
 /// The lock is held for less time than a sleeping thread needs to wake up.
@@ -44,9 +46,10 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
                     .last_group_bytes = group_bytes_};
   if (queue_.is_writing()) {
     lanes_[lane_index].is_waiting |= has_mutations;
+    const int percent =
+        active_lane_count_ == 1 ? kSingleLaneDeadlinePercent : kStagingDeadlinePercent;
     progress.staging_deadline =
-        lanes_.size() == 1 ? TimePoint::max()
-                           : group_start_time_ + group_duration_ * kStagingDeadlinePercent / 100;
+        lanes_.size() == 1 ? TimePoint::max() : group_start_time_ + group_duration_ * percent / 100;
   }
   return progress;
 }
