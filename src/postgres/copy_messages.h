@@ -18,6 +18,8 @@ struct WalData {
   Bytes data;
   /// The sender's flush position. With the parallel flush it can be below the data.
   Lsn server_end_lsn;
+  /// How much of the same message's WAL has not arrived yet.
+  size_t remaining_bytes = 0;
 };
 
 struct Keepalive {

@@ -35,6 +35,7 @@ WalData ServerMessageReader::take_wal() {
   }
   wal_lsn_.value += wal.data.size();
   remaining_wal_bytes_ -= wal.data.size();
+  wal.remaining_bytes = remaining_wal_bytes_;
   return wal;
 }
 

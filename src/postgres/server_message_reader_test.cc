@@ -52,6 +52,7 @@ TEST(ServerMessageReaderTest, ReturnsWalInPlaceBeforeItsMessageIsComplete) {
   const auto wal = std::get<WalData>(get_value(reader.take_item()).value());
   EXPECT_EQ(wal.data.view(), "abc");
   EXPECT_EQ(wal.data.data(), input.data() + input.size() - 3);
+  EXPECT_EQ(wal.remaining_bytes, kGiB);
 }
 
 TEST(ServerMessageReaderTest, RejectsInvalidLengthBeforeTheBodyArrives) {

@@ -14,6 +14,8 @@ namespace {
 /// A walsender releases commits only when a status arrives, and ignores one that arrives just
 /// before it has caught up. Some versions also miss a wakeup until their next event.
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(3);
+/// MAX_SEND_SIZE in walsender.c.
+constexpr uint64_t kMaxHeldBytes = 128 * kKiB;
 /// The delay of each poll grows by this much, so that all take about 4 s.
 constexpr Duration kPromotionPollStep = std::chrono::milliseconds(2);
 constexpr int kPromotionPollCount = 64;
@@ -118,6 +120,7 @@ void WalReceiver::start_download() {
           .on_wal =
               [this](WalData wal) {
                 record_primary_flush(wal.server_end_lsn);
+                if (should_hold(wal)) held_wal_.push_back(std::exchange(wal.data, {}));
                 handle_wal(std::move(wal.data));
               },
           .on_keepalive = [this](const Keepalive& keepalive) { handle_keepalive(keepalive); },
@@ -174,6 +177,14 @@ std::string WalReceiver::get_parallel_flush_problem() const {
     return "the primary's shared_preload_libraries has no walwitness module that supports it";
   }
   return status == kParallelFlushActive ? "" : status;
+}
+
+/// A message arrives in several TLS records or packets. Its first part would start a write of the
+/// journal, and its last commits would wait for the next one.
+bool WalReceiver::should_hold(const WalData& wal) const {
+  return writer_ && wal.remaining_bytes > 0 &&
+         wal.begin_lsn + wal.data.size() + wal.remaining_bytes <=
+             writer_->get_write_lsn() + kMaxHeldBytes;
 }
 
 void WalReceiver::handle_wal(Bytes data) {
@@ -243,6 +254,14 @@ void WalReceiver::open_writer(Bytes first_data) {
 }
 
 void WalReceiver::append_wal(Bytes data) {
+  if (!data.empty()) {
+    for (Bytes& part : held_wal_) {
+      if (Status status = writer_->append(writer_->get_write_lsn(), std::move(part)); !status) {
+        return end_session(std::move(status.error()));
+      }
+    }
+    held_wal_.clear();
+  }
   if (Status status = writer_->append(writer_->get_write_lsn(), std::move(data)); !status) {
     return end_session(std::move(status.error()));
   }

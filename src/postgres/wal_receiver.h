@@ -59,7 +59,8 @@ class WalReceiver {
   void handle_keepalive(const Keepalive& keepalive);
   void record_primary_flush(Lsn flush_lsn);
   void advance_commit_lsn(Lsn commit_lsn);
-  /// `data` is empty for a keepalive.
+  bool should_hold(const WalData& wal) const;
+  /// `data` is empty for a keepalive, and for WAL that is held.
   void handle_wal(Bytes data);
   void check_incarnation(Bytes first_data);
   void handle_incarnation(const std::string& incarnation, Bytes first_data);
@@ -86,6 +87,8 @@ class WalReceiver {
   std::unique_ptr<OverlapCheck> overlap_;
   std::unique_ptr<WalDownload> download_;
   std::unique_ptr<StreamWriter> writer_;
+  /// The parts of an incomplete message, which follow the writer's write_lsn.
+  std::vector<Bytes> held_wal_;
   WriterProgress progress_;
   /// With the parallel flush: the primary's flush position, and the last one that was a record end.
   Lsn primary_flush_lsn_;
