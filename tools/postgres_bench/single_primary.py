@@ -10,7 +10,7 @@ The variants alternate in short turns, because a disk's latency drifts within se
 
 Prints one line of FIELD=NUMBER for each combination of the listed values. A variant's field is its
 transactions per second, times are in ms, and over_NAME is `on` divided by that variant.
-parallel_over_NAME is the same for `parallel`.
+parallel_over_NAME is the same for `parallel`, and parallel_p99_over_alone for that percentile.
 """
 
 import argparse
@@ -155,6 +155,9 @@ def format_results(results: dict[str, Turns]) -> Iterator[str]:
     for dividend, prefix in (("on", "over"), ("parallel", "parallel_over")):
         for name in results.keys() - {dividend, "parallel"} if dividend in results else ():
             figures[f"{prefix}_{name}"] = figures[dividend] / figures[name]
+    for percentile in ("p50", "p99") if {"parallel", "alone"} <= results.keys() else ():
+        figures[f"parallel_{percentile}_over_alone"] = (
+            figures[f"parallel_{percentile}"] / figures[f"alone_{percentile}"])
     total, _, steal = map(sum, zip(*(turns.cpu_times for turns in results.values())))
     figures["steal"] = 100 * steal / total
     yield " ".join(f"{name}={value:.{0 if value >= 100 else 2}f}"
