@@ -138,16 +138,19 @@ void SlotRequests::prepare_removal(const std::string& replica, Callback<EmptyRes
 
 void SlotRequests::report_table(Callback<GetSlotTableResponse> on_done) {
   const StreamMetadata& metadata = context_.metadata;
-  // Every change other than an advancing position starts a save.
+  // Every change other than an advancing position starts a save. A mirror releases the log below
+  // the reported positions. If a crash moved them back, it would lack log that the slots need, and
+  // stop acknowledging.
   const bool is_saving = context_.store.is_saving();
-  GetSlotTableResponse table{.revision = metadata.configuration.revision,
-                             .slots = slot_table_.slots,
-                             .resync_counts = slot_table_.resync_counts,
-                             .prepared_removals = metadata.prepared_removals,
-                             .archive = metadata.archive,
-                             .adapter_metadata = metadata.adapter_metadata,
-                             .commit_lsn = context_.get_commit_lsn(),
-                             .offload = metadata.offload};
+  GetSlotTableResponse table{
+      .revision = metadata.configuration.revision,
+      .slots = is_saving ? slot_table_.slots : context_.store.get_durable_slots(),
+      .resync_counts = slot_table_.resync_counts,
+      .prepared_removals = metadata.prepared_removals,
+      .archive = metadata.archive,
+      .adapter_metadata = metadata.adapter_metadata,
+      .commit_lsn = context_.get_commit_lsn(),
+      .offload = metadata.offload};
   for (const Slot& slot : slot_table_.slots) {
     if (slots_.is_connected(slot)) table.connected_replicas.push_back(slot.replica);
   }

@@ -163,6 +163,22 @@ TEST_F(MirrorTest, ReleasesLogBehindOwnersSlots) {
   poll_until([&] { return get_status(stream_, mirror_).start_lsn == stream_.get_end_lsn(); });
 }
 
+TEST_F(MirrorTest, OwnerReportsNoSlotPositionThatACrashUndoes) {
+  const auto get_reported_lsn = [&] {
+    return find_slot(get_value(call(owner_, make_table_request())).slots, "near")->flush_lsn;
+  };
+  const auto reader = open_reader(stream_, "near");
+  // The first position is saved at once, and the second only after slot_save_interval.
+  for (int round = 0; round < 2; ++round) {
+    const Lsn end_lsn = commit_records(stream_, *owner_writer_, 1000);
+    poll_until([&] { return get_slot(stream_, owner_, "near").slot.flush_lsn == end_lsn; });
+    if (round == 0) poll_until([&] { return get_reported_lsn() == end_lsn; });
+  }
+  const Lsn reported_lsn = get_reported_lsn();
+  restart_host(owner_);
+  EXPECT_EQ(get_reported_lsn(), reported_lsn);
+}
+
 TEST_F(MirrorTest, WithholdsAcknowledgementsWhileNoReplicaIsActive) {
   add_mirror();
   for (const char* replica : {"near", "far"}) get_value(begin_resync(stream_, owner_, replica));
