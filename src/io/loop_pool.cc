@@ -29,6 +29,10 @@ constexpr double kSaturatedLoad = 0.9;
 constexpr Duration kMergePeriod = std::chrono::milliseconds(500);
 constexpr double kMaxMergedLoad = 0.7;
 constexpr size_t kPeakPercentile = 85;
+/// Loads that only their short rounds keep below that limit are merged as a trial. One that fails
+/// delays commits for about 10 ms, so the next trial waits this many times as long.
+constexpr int kTrialBackoffFactor = 8;
+constexpr Duration kMaxTrialInterval = std::chrono::minutes(1);
 /// Polling lowers the latency of a light load. With more threads it only took more cores.
 constexpr size_t kMaxPollingThreadCount = 4;
 
@@ -65,7 +69,7 @@ class LoopPool::Worker final : public Waker {
     for (bool is_last_round = false; !is_last_round;) {
       is_last_round = pool_.is_stopping_;
       if (has_arrivals_) adopt_loops();
-      wait_for_events(/*may_sleep=*/!is_last_round);
+      wait_for_events(/*may_sleep=*/!is_last_round && !await_wake_interval());
       const TimePoint now = run_due_loops();
       if (now - window_start_ >= kWindowDuration) finish_window(now);
     }
@@ -78,15 +82,32 @@ class LoopPool::Worker final : public Waker {
     Duration busy_duration{};
   };
 
+  /// Each is a share of the time.
+  struct Usage {
+    double load = 0;
+    double busy_share = 0;
+  };
+
   void adopt_loops() {
     const std::lock_guard lock(pool_.mutex_);
     if (entries_.empty()) {
       period_start_ = Clock::now();
       start_window(period_start_);
-      window_loads_.clear();
+      windows_.clear();
     }
     for (PooledLoop* loop : std::exchange(arrived_loops_, {})) entries_.push_back({loop});
     has_arrivals_ = false;
+  }
+
+  /// Returns true while the thread wakes by the interval, during which nothing can wake it.
+  bool await_wake_interval() {
+    if (has_run_loop_) empty_round_count_ = 0;
+    if (!is_woken_by_interval_ || has_run_loop_) return is_woken_by_interval_;
+    // The second empty round follows an interval without input.
+    if (++empty_round_count_ > 1) return is_woken_by_interval_ = false;
+    std::this_thread::sleep_until(wake_time_ + pool_.wake_interval_);
+    wake_time_ = Clock::now();
+    return true;
   }
 
   void wait_for_events(bool may_sleep) {
@@ -118,6 +139,10 @@ class LoopPool::Worker final : public Waker {
       timeout = {};
     }
     is_sleeping_ = needs_signal_ = false;
+    if (pool_.wake_interval_ > Duration::zero() && may_sleep && deadline > now) {
+      wake_time_ = Clock::now();
+      is_woken_by_interval_ = wake_time_ - now < pool_.wake_interval_;
+    }
     if (eventfd_t count = 0; descriptors_.back().revents != 0) {
       ::eventfd_read(wakeup_.get(), &count);
       pool_.has_relay_ = false;
@@ -155,10 +180,10 @@ class LoopPool::Worker final : public Waker {
   void finish_window(TimePoint now) {
     // The mean is weighted by duration, as an arriving message sees it.
     const double round_seconds = busy_seconds_ > 0 ? squared_round_seconds_ / busy_seconds_ : 0;
-    const double load = std::min(busy_seconds_ / Seconds(now - window_start_).count(),
-                                 round_seconds / Seconds(kMaxRoundDuration).count());
+    const double busy_share = busy_seconds_ / Seconds(now - window_start_).count();
+    const double load = std::min(busy_share, round_seconds / Seconds(kMaxRoundDuration).count());
     start_window(now);
-    window_loads_.push_back(load);
+    windows_.push_back({load, busy_share});
     saturated_window_count_ = load > kSaturatedLoad ? saturated_window_count_ + 1 : 0;
     if (saturated_window_count_ == kSaturatedWindowCount) {
       saturated_window_count_ = 0;
@@ -187,24 +212,42 @@ class LoopPool::Worker final : public Waker {
         target.assign_loop(*entry.loop);
       }
     }
-    peak_load_ = target.peak_load_ = 1;
+    peak_ = target.peak_ = {1, 1};
+    if (std::exchange(is_on_trial_, false)) {
+      pool_.trial_interval_ = std::min(
+          kTrialBackoffFactor * std::max(pool_.trial_interval_, kMergePeriod), kMaxTrialInterval);
+    }
     period_start_ = now;
-    window_loads_.clear();
+    windows_.clear();
+  }
+
+  double compute_peak(double Usage::* field) {
+    const auto peak = windows_.begin() + windows_.size() * kPeakPercentile / 100;
+    std::ranges::nth_element(windows_, peak, {}, field);
+    return (*peak).*field;
   }
 
   void finish_period(TimePoint now) {
-    const auto peak = window_loads_.begin() + window_loads_.size() * kPeakPercentile / 100;
-    std::ranges::nth_element(window_loads_, peak);
+    const Usage peak{compute_peak(&Usage::load), compute_peak(&Usage::busy_share)};
     const std::lock_guard lock(pool_.mutex_);
-    peak_load_ = *peak;
+    peak_ = peak;
+    is_on_trial_ &= now - pool_.trial_time_ < kMergePeriod;
     period_start_ = now;
-    window_loads_.clear();
-    const auto target = std::ranges::find_if(pool_.workers_, [this](const auto& worker) {
+    windows_.clear();
+    const auto field =
+        now - pool_.trial_time_ >= pool_.trial_interval_ ? &Usage::load : &Usage::busy_share;
+    const auto target = std::ranges::find_if(pool_.workers_, [&](const auto& worker) {
       return worker.get() != this && worker->is_active() &&
-             worker->peak_load_ + peak_load_ < kMaxMergedLoad;
+             worker->peak_.*field + peak.*field < kMaxMergedLoad;
     });
     if (target == pool_.workers_.end()) return;
-    (*target)->peak_load_ += peak_load_;
+    Usage& merged = (*target)->peak_;
+    merged = {merged.load + peak.load, merged.busy_share + peak.busy_share};
+    if (merged.busy_share >= kMaxMergedLoad) {
+      (*target)->is_on_trial_ = true;
+      pool_.trial_time_ = now;
+    }
+    is_on_trial_ = false;
     loop_count_ -= entries_.size();
     if (loop_count_ == 0 && !entries_.empty()) --pool_.active_thread_count_;
     for (const Entry& entry : std::exchange(entries_, {})) (*target)->assign_loop(*entry.loop);
@@ -219,23 +262,30 @@ class LoopPool::Worker final : public Waker {
   /// Guarded by the pool's mutex. loop_count_ includes arrived_loops_.
   std::vector<PooledLoop*> arrived_loops_;
   size_t loop_count_ = 0;
-  double peak_load_ = 0;
+  Usage peak_;
+  /// The thread has taken loops as a trial, and not finished a period with them.
+  bool is_on_trial_ = false;
 
   /// Used only by the worker's thread.
   std::vector<Entry> entries_;
   /// One per entry, and then wakeup_.
   std::vector<pollfd> descriptors_;
   bool has_run_loop_ = false;
+  bool is_woken_by_interval_ = false;
+  size_t empty_round_count_ = 0;
+  TimePoint wake_time_;
   TimePoint window_start_;
   double busy_seconds_ = 0;
   double squared_round_seconds_ = 0;
   size_t saturated_window_count_ = 0;
   TimePoint period_start_;
-  std::vector<double> window_loads_;
+  std::vector<Usage> windows_;
 };
 
-LoopPool::LoopPool(std::string name, Task on_thread_start)
-    : name_(std::move(name)), on_thread_start_(std::move(on_thread_start)) {}
+LoopPool::LoopPool(std::string name, Task on_thread_start, Duration wake_interval)
+    : name_(std::move(name)),
+      on_thread_start_(std::move(on_thread_start)),
+      wake_interval_(wake_interval) {}
 
 LoopPool::~LoopPool() {
   stop();

@@ -33,8 +33,9 @@ class PooledLoop {
 /// changes its thread only between iterations. See journal/loop-pool.md.
 class LoopPool {
  public:
-  /// The threads are named `name`-INDEX, and each begins with `on_thread_start`.
-  LoopPool(std::string name, Task on_thread_start);
+  /// The threads are named `name`-INDEX, and each begins with `on_thread_start`. A thread that is
+  /// woken more often than every `wake_interval` lets its input wait, and wakes at that interval.
+  LoopPool(std::string name, Task on_thread_start, Duration wake_interval = {});
   /// The loops can still use the pool's wakers, so they are destroyed first.
   ~LoopPool();
 
@@ -51,10 +52,14 @@ class LoopPool {
 
   const std::string name_;
   const Task on_thread_start_;
+  const Duration wake_interval_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::jthread> threads_;
   /// Guards the assignment of loops to workers.
   std::mutex mutex_;
+  /// Of the last merge that may saturate its thread, and the minimum time until the next one.
+  TimePoint trial_time_;
+  Duration trial_interval_{};
   /// Changed under the mutex.
   std::atomic<size_t> active_thread_count_ = 0;
   /// A worker was signalled, and will signal the others that are marked before it runs a loop.

@@ -13,6 +13,8 @@ class LoopPoolTest : public testing::Test {
  protected:
   static constexpr size_t kLoopCount = 4;
 
+  explicit LoopPoolTest(Duration wake_interval = {}) : pool_("test", [] {}, wake_interval) {}
+
   void SetUp() override {
     for (auto& loop : loops_) {
       loop = get_value(create_system_loop());
@@ -56,7 +58,7 @@ class LoopPoolTest : public testing::Test {
     return is_split;
   }
 
-  LoopPool pool_{"test", [] {}};
+  LoopPool pool_;
   std::array<std::unique_ptr<SystemLoop>, kLoopCount> loops_;
   std::atomic<bool> is_busy_ = false;
 };
@@ -93,6 +95,24 @@ TEST_F(LoopPoolTest, BurstOfPostsWakesEverySleepingThread) {
     for (const auto& completion : completions) {
       ASSERT_EQ(completion.wait_for(60s), std::future_status::ready) << round;
     }
+  }
+}
+
+class LoopPoolWakeIntervalTest : public LoopPoolTest {
+ protected:
+  static constexpr Duration kWakeInterval = 50ms;
+  LoopPoolWakeIntervalTest() : LoopPoolTest(kWakeInterval) {}
+};
+
+TEST_F(LoopPoolWakeIntervalTest, FrequentTasksWaitForTheIntervalAndRunAfterAnIdlePeriod) {
+  for (int burst = 0; burst < 2; ++burst) {
+    const auto start_time = std::chrono::steady_clock::now();
+    for (size_t index = 0; index < 8; ++index) {
+      EXPECT_EQ(call_on(*loops_[index % kLoopCount], [index] { return index; }), index);
+      std::this_thread::sleep_for(2ms);
+    }
+    EXPECT_GE(std::chrono::steady_clock::now() - start_time, kWakeInterval);
+    std::this_thread::sleep_for(3 * kWakeInterval);
   }
 }
 

@@ -22,6 +22,8 @@ namespace {
 
 /// Covers the time from the end of a group to the lanes' next batch.
 constexpr Duration kWriterPollDuration = std::chrono::microseconds(100);
+/// Waking a forwarder would take a lane 10 us for each send to a replica. See journal/loop-pool.md.
+constexpr Duration kBackgroundWakeInterval = std::chrono::milliseconds(1);
 
 /// Turns signals into calls on a thread of its own, while it exists.
 class SignalThread {
@@ -139,9 +141,10 @@ Result<EventLoop*> Runtime::add_pooled_loop(const std::string& pool_name, LoopRo
   ASSIGN_OR_RETURN(EventLoop* const loop, add_loop("", role));
   std::shared_ptr<LoopPool>& pool = pools_[pool_name];
   if (!pool) {
-    pool = std::make_shared<LoopPool>(
-        pool_name, role == LoopRole::kBackground ? request_batch_scheduling
-                                                 : [] { request_time_slice(kLaneTimeSlice); });
+    pool = role == LoopRole::kBackground
+               ? std::make_shared<LoopPool>(pool_name, request_batch_scheduling,
+                                            kBackgroundWakeInterval)
+               : std::make_shared<LoopPool>(pool_name, [] { request_time_slice(kLaneTimeSlice); });
   }
   RETURN_IF_ERROR(pool->add_loop(*loops_.back().loop));
   return loop;
