@@ -19,7 +19,8 @@ using Seconds = std::chrono::duration<double>;
 /// A load is the share of a window that a thread spends in its loops.
 constexpr Duration kWindowDuration = std::chrono::milliseconds(4);
 /// A thread that never waits can still have capacity, since longer rounds over its loops handle
-/// more messages per system call. So its load is at most a round's duration divided by this.
+/// more messages per system call. So its load is at most a round's duration divided by this,
+/// unless the round begins with a backlog: an iteration's bounded transfers then keep it short.
 constexpr Duration kMaxRoundDuration = std::chrono::microseconds(300);
 /// A thread splits its loops after this many consecutive windows above this load.
 constexpr size_t kSaturatedWindowCount = 2;
@@ -116,12 +117,14 @@ class LoopPool::Worker final : public Waker {
     const TimePoint now = Clock::now();
     TimePoint deadline = now + kMaxSleepDuration;
     bool is_polling = false;
+    has_backlog_ = false;
     descriptors_.clear();
     for (const Entry& entry : entries_) {
       const PooledLoop::Wait wait = entry.loop->prepare_wait(now);
       descriptors_.push_back({entry.loop->get_input_descriptor(), POLLIN});
       deadline = std::min(deadline, wait.deadline);
       is_polling |= wait.is_polling;
+      has_backlog_ |= wait.has_backlog;
     }
     is_polling &= pool_.active_thread_count_ <= kMaxPollingThreadCount;
     descriptors_.push_back({wakeup_.get(), POLLIN});
@@ -168,18 +171,20 @@ class LoopPool::Worker final : public Waker {
     }
     const double round_seconds = Seconds(now - round_start).count();
     busy_seconds_ += round_seconds;
-    squared_round_seconds_ += round_seconds * round_seconds;
+    weighted_round_seconds_ +=
+        round_seconds *
+        std::max(round_seconds, has_backlog_ ? Seconds(kMaxRoundDuration).count() : 0);
     return now;
   }
 
   void start_window(TimePoint now) {
     window_start_ = now;
-    busy_seconds_ = squared_round_seconds_ = 0;
+    busy_seconds_ = weighted_round_seconds_ = 0;
   }
 
   void finish_window(TimePoint now) {
     // The mean is weighted by duration, as an arriving message sees it.
-    const double round_seconds = busy_seconds_ > 0 ? squared_round_seconds_ / busy_seconds_ : 0;
+    const double round_seconds = busy_seconds_ > 0 ? weighted_round_seconds_ / busy_seconds_ : 0;
     const double busy_share = busy_seconds_ / Seconds(now - window_start_).count();
     const double load = std::min(busy_share, round_seconds / Seconds(kMaxRoundDuration).count());
     start_window(now);
@@ -271,12 +276,13 @@ class LoopPool::Worker final : public Waker {
   /// One per entry, and then wakeup_.
   std::vector<pollfd> descriptors_;
   bool has_run_loop_ = false;
+  bool has_backlog_ = false;
   bool is_woken_by_interval_ = false;
   size_t empty_round_count_ = 0;
   TimePoint wake_time_;
   TimePoint window_start_;
   double busy_seconds_ = 0;
-  double squared_round_seconds_ = 0;
+  double weighted_round_seconds_ = 0;
   size_t saturated_window_count_ = 0;
   TimePoint period_start_;
   std::vector<Usage> windows_;

@@ -17,6 +17,8 @@ class PooledLoop {
     TimePoint deadline;
     /// The loop asks its thread not to sleep.
     bool is_polling = false;
+    /// The last iteration has left a socket with bytes to transfer.
+    bool has_backlog = false;
   };
 
   virtual ~PooledLoop() = default;

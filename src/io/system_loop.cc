@@ -123,7 +123,8 @@ class LinuxLoop final : public SystemLoop, public PooledLoop {
   int get_input_descriptor() const override { return sockets_.get_descriptor(); }
   Wait prepare_wait(TimePoint now) override {
     const bool has_work = inbox_->has_tasks() || has_local_work();
-    return {has_work ? now : timers_.get_wakeup_time(), should_poll(now)};
+    return {has_work ? now : timers_.get_wakeup_time(), should_poll(now),
+            sockets_.has_scheduled_sockets()};
   }
   void run_iteration(bool has_input) override {
     // Input precedes the expired timers, also if the thread has been stopped since its wait.
