@@ -133,7 +133,7 @@ does not look.
 |---|---|
 | The new primary's module changes the history file in the one query with which `pg_rewind` finds the fork | **Chosen.** The file that `pg_rewind` copies is unchanged. If the module ignores the request, the checkpoint in `backup_label` shows that, and a base backup follows |
 | Give the node a timeline of its own | Not built. It needs edits of `pg_control`, whose layout differs in each version |
-| Also without the option | Not built. A node whose WAL volume is older than its data would look the same, and only a base backup repairs that. So turning the option off before the rejoin still costs one |
+| Also for a node that has never sent WAL early | Not built. A node whose WAL volume is older than its data would look the same, and only a base backup repairs that. A marker file on the node decides, because the stream's option can have changed |
 
 None of these keeps the node as the primary without an agent:
 
@@ -177,7 +177,7 @@ Mean microseconds per commit from `--wait-events`, in the run with an interval o
 | Waiting for pgbench | 117 | 134 | 178 | 188 |
 
 The limit is the rate with no standby. What remains is about 200 µs per commit: the witness's write starts later than the primary's by a wakeup and a send, and its reply passes through the sender and a second wakeup of the backend.
-On the real disk, which both ends share, the rate is 0.78 to 0.83 of the limit ([figures](../docs/performance.md#parallel-flush)), and the target of 0.85 is missed.
+On the real disk, which both ends share, three runs of 20 s on e73061d gave 0.78 to 0.81 of the limit with 16 clients, and 0.82 to 0.83 with 64. At 40,000 commits/s, the p50 was 1.6 to 2.1 times that without a standby, and the p99 3 to 10 times.
 
 ## One client, modelled disks, and the default path
 
@@ -195,9 +195,60 @@ Ratios of commits/s on e73061d, in three alternating runs of only **4 s** per va
 | 800 µs, 64 | 23,219/26,583/14,071 | 0.89/0.88/0.65 | 1.59/1.63/1.18 | 0.94/0.89/1.03 | 5.3/0.1/15 |
 
 One client exceeds 1.3 times `pg_receivewal` in every run. A ratio above 1 over no standby is steal time, not a gain. The default path does not exceed `pg_receivewal` with 64 clients on the 800 µs disk, also in the run
-without steal time; the cause is not known.
+without steal time; [the cause](postgresql-commit-wait.md#a-flush-in-two-writes) was found later.
 
-## Tests so far
+## The sender's wait, the lock and the journal's deadline
+
+A tracer stamped each commit in the backend, the sender and the log host. Commit 6bb3cce1 has it, with all variants, as `journal/parallel-flush-variants.patch`. These are mean microseconds of the
+commits around the median, and of the slowest 1%, with 256 clients and 40,000 commits/s offered. The local flush is concurrent with the four steps after it, so a column does not add up.
+
+| Step | Before, modelled 200 µs: median | Slowest 1% | After, real disk: median | Slowest 1% |
+|---|---|---|---|---|
+| Local flush, and entering the queue | 1,317 | 4,596 | 1,206 | 6,975 |
+| Until the sender sends | 379 | 4,437 | 84 | 52 |
+| To the log host | 101 | 252 | 48 | 39 |
+| Its write, and the wait for the previous one | 636 | 922 | 781 | 3,635 |
+| Until the sender has handled the reply | 367 | 2,230 | 98 | 316 |
+| Leaving the queue | 42 | **11,672** | 11 | 480 |
+| Total | 1,994 | 21,982 | 1,402 | 10,385 |
+
+The columns are from different machines and disks, because the real disk had 16% steal time before. The tail was a convoy on `SyncRepLock` again, and the sender stood in it, so it sent late, so more commits entered the queue.
+The lock was mostly free. But a release wakes one sleeper, and no other release wakes any until that process has run, which by the time of a wakeup drains about 25,000 a second. Each commit now sets `LW_FLAG_RELEASE_OK` before it takes the lock, so
+every release wakes one. The server sets that flag itself whenever it is in doubt.
+
+One alternating comparison per column, of 4 s per variant (6 s in the open loop), with at most 0.6% steal time. Differences of 3% are within the noise.
+
+| Variant | Real disk, 16 clients: over no standby | 64 clients | Modelled 800 µs, 64 clients | Real disk, 40,000/s: p50 / p99 (ms) |
+|---|---|---|---|---|
+| No standby | 1 | 1 | 1 | 1.43 / 5.6 |
+| Before | 0.80 | 0.88 | | 2.26 / 16.9 |
+| Only the sender polls | 0.80 | 0.88 | | |
+| Only the flag | | | | 2.56 / 14.8 |
+| **Both, and a group's leader polls** | 0.83 | 0.86 | 0.91 | 2.14 / 12.4 |
+| The same, traced | 0.83 | 0.87 | | 2.57 / 16.7 |
+| Also: no report of a flush while later WAL is unflushed | 0.85 | 0.89 | | |
+| Also: every commit polls | 0.85 | 0.86 | | |
+| Also: the lane stages only when the write has ended | 0.82 | 0.86 | 0.81 | 2.15 / 12.9 |
+| **Also: the lane stages at 92% of the write instead of 70%** | 0.84 | 0.91 | 0.96 | |
+
+On the modelled disk of 200 µs, an earlier comparison had a p99 of 20.5 ms before, 16.7 with a polling sender, and 11.3 with a polling leader and fewer reports too, against 8.2 without a standby.
+
+I expected more from the polling: it cuts the sender's two steps to about 55 µs with 16 clients, but only the half of the commits that outlast their local flush gain from that. It costs about one core. Fewer reports were dropped, because a
+commit that is followed by an open transaction's WAL would reach the standbys only after the WAL writer's next flush. A poll in every commit cost another core at 64 clients, and gained nothing there. The deadline is 90% now: at 92%,
+`SpaceTest.EvictsTheLogsOfOneLaneBeforeAnAppendWaits` compacted 1.6% more than it allows.
+
+**What stands in the way** is the two disks. With 16 clients, a commit spends 649 µs on its local flush, and 495 µs in the log host's write and the wait for the previous one; all other steps together take about 110. Both vary, and a commit waits for the
+slower. On the real disk they also delay each other, since it serves one write at a time. Here, a second write in flight could help only on the modelled disks, which have no such limit, so I did not build it.
+
+## The independent campaign
+
+[It](parallel-flush-campaign.md) lost no acknowledged commit, and found one wrong result that the ten hazards had missed. A primary that lost the end of a segment, and started without it, filled that segment with its own WAL and **archived it**. That lies below
+the fork, so a recovery from the archive ended on the abandoned branch. The model had no archive; it now has one, and the mutant `ARCHIVE_BARRIER`.
+
+A sender now creates a marker file before its first early message. A postmaster that finds the marker after a crash creates the [archive barrier](wal-archive.md), with a lease that does not expire. The controller already removes the barrier of a term's primary, and
+only of that. Refusing the option with `archive_mode = on` would have excluded nearly every user.
+
+## The author's tests
 
 1,000 simulator seeds with `--parallel-flush` lost 1,823 unflushed records and wrote back 6,753, with no violation. `postgres_campaign.py -- --parallel-flush` on PostgreSQL 15 had 55 failovers, 18 of them with two witnesses, and no violation.
-With the option forced on, 115 existing tests of PostgreSQL passed. One differed, as designed: a commit that waited on a frozen `pg_wal` survives the failover. All of that was run by the feature's author, not independently.
+With the option forced on, 115 existing tests of PostgreSQL passed. One differed, as designed: a commit that waited on a frozen `pg_wal` survives the failover.

@@ -80,6 +80,15 @@ plus 330 µs of work and client: 930 µs, against 1,881. The rest is wakeups: Po
 a standby), and the path through the sender, the log host and the leader (about 470 µs). The next large step is to overlap the two flushes:
 [parallel-flush.md](parallel-flush.md).
 
+## A flush in two writes
+
+With 64 clients and the modelled disk of 800 µs, a quiet machine gave only 0.91 of `pg_receivewal`'s rate. One flush is then about 24 kB, which is two TLS records. The log host stored the first as soon as it arrived, so the
+rest waited a whole write more; `pg_receivewal` reads whole messages. The log host now holds the parts of a message of up to 128 KiB. In one alternating comparison of 6 s per variant, that raised the ratio from 0.95 to 1.00.
+
+Three runs of 20 s then gave 0.97 to 1.00, so the target of more than 1 is **missed** there. Both wait for the same two flushes in turn, and at 15,000 commits/s the lock limits neither. A polling leader gained nothing here.
+
+[A later change](parallel-flush.md#the-senders-wait-the-lock-and-the-journals-deadline) lets the queue of `SyncRepLock` drain in parallel, with and without the parallel flush.
+
 ## Failures
 
 - A stopped leader would strand its members. Each other leader that wakes closes every group that the server has released, and a member sleeps on the futex
