@@ -87,7 +87,13 @@ std::string ServiceReporter::describe_missing_protection() const {
     if (slot.state == SlotState::kActive)
       best_lsn = std::max(best_lsn.value_or(Lsn{}), slot.flush_lsn);
   }
-  if (!best_lsn) return "no replica is active, so none could replace the primary";
+  if (!best_lsn) {
+    // No replica can become active while the witness cannot reach the primary.
+    const std::string cause =
+        acknowledger_.find_writer() ? "" : context_.adapter.get_unprotected_reason();
+    return "no replica is active, so none could replace the primary" +
+           (cause.empty() ? "" : "; " + cause);
+  }
   if (const auto gap = context_.log.find_gap({*best_lsn, context_.log.get_end_lsn()})) {
     const std::optional<Error>& error = retention_.get_backfill().get_last_error();
     return fmt::format("the log in [{}, {}) is damaged or missing, and no replica has it{}",
