@@ -38,8 +38,7 @@ def test_evacuation_leaves_switchovers_to_patroni_and_overrides_a_loss(start_pat
         lambda: "loss=any commits after" in evacuate_home(cluster, "--allow-data-loss"),
         "the override succeeds",
     )
-    primary = cluster.get_stream()["primary"]
-    assert primary in STANDBYS
-    cluster.wait_for_leader(primary)
-    cluster.wait_for_primary(primary)
+    assert cluster.get_stream()["primary"] in STANDBYS
+    # The same expiry starts Patroni's election, and its winner replaces the command's choice.
+    cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
     workload.wait_for_commits()
