@@ -32,7 +32,9 @@ POLLING = "--poll-duration 500us"
 HOST = f"{POSTGRES_LOAD} --tls {POLLING}"
 QUIET_STREAMS = "--idle-streams 10 --idle-rate 200"
 # No controller moves the standbys of the failed host, so their backlog needs the larger capacity.
-TWO_WITNESSES = HOST.replace("--capacity 4GiB", "--capacity 16GiB")
+TWO_WITNESSES = POSTGRES_LOAD.replace("--capacity 4GiB", "--capacity 16GiB")
+# On 8 threads, the primaries delay their commits while they send the returning host its backlog.
+TWO_WITNESSES += " --tls --threads 14"
 TWO_WITNESSES += " --rate 400000 --witnesses 2 --fault-at 2s --fault-for 2s"
 PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
 RUN = "walwitness-bench run --json --directory $DIR"
