@@ -19,9 +19,9 @@ using Seconds = std::chrono::duration<double>;
 /// A load is the share of a window that a thread spends in its loops.
 constexpr Duration kWindowDuration = std::chrono::milliseconds(4);
 /// A thread that never waits can still have capacity, since longer rounds over its loops handle
-/// more messages per system call. So its load is at most a round's duration divided by this.
-double knob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
-const Duration kMaxRoundDuration = std::chrono::microseconds(int(knob("XR", 300)));
+/// more messages per system call. So its load is at most a round's duration divided by this,
+/// unless the round begins with a backlog: an iteration's bounded transfers then keep it short.
+constexpr Duration kMaxRoundDuration = std::chrono::microseconds(300);
 /// A thread splits its loops after this many consecutive windows above this load.
 constexpr size_t kSaturatedWindowCount = 2;
 constexpr double kSaturatedLoad = 0.9;
@@ -33,7 +33,6 @@ constexpr size_t kPeakPercentile = 85;
 /// Loads that only their short rounds keep below that limit are merged as a trial. One that fails
 /// delays commits for about 10 ms, so the next trial waits this many times as long.
 constexpr int kTrialBackoffFactor = 8;
-const bool kTrials = knob("XT", 1);
 constexpr Duration kMaxTrialInterval = std::chrono::minutes(1);
 /// Polling lowers the latency of a light load. With more threads it only took more cores.
 constexpr size_t kMaxPollingThreadCount = 4;
@@ -167,8 +166,6 @@ class LoopPool::Worker final : public Waker {
       if (!has_input && entry.loop->prepare_wait(now).deadline > now) continue;
       entry.loop->run_iteration(has_input);
       has_run_loop_ = true;
-      static const bool yields = knob("XY", 0);
-      if (yields && pool_.wake_interval_ > Duration{}) std::this_thread::yield();
       const TimePoint start_time = std::exchange(now, Clock::now());
       entry.busy_duration += now - start_time;
     }
@@ -192,7 +189,6 @@ class LoopPool::Worker final : public Waker {
     const double load = std::min(busy_share, round_seconds / Seconds(kMaxRoundDuration).count());
     start_window(now);
     windows_.push_back({load, busy_share});
-    mean_busy_share_ = mean_busy_share_ + (busy_share - mean_busy_share_) / 8;
     saturated_window_count_ = load > kSaturatedLoad ? saturated_window_count_ + 1 : 0;
     if (saturated_window_count_ == kSaturatedWindowCount) {
       saturated_window_count_ = 0;
@@ -208,7 +204,7 @@ class LoopPool::Worker final : public Waker {
   void split_loops(TimePoint now) {
     std::ranges::sort(entries_, std::greater(), &Entry::busy_duration);
     const std::lock_guard lock(pool_.mutex_);
-    if (std::ranges::all_of(pool_.workers_, &Worker::is_active)) return pass_loop();
+    // There are as many workers as loops.
     Worker& target = **std::ranges::find_if_not(pool_.workers_, &Worker::is_active);
     Duration surplus{};
     for (const Entry& entry : std::exchange(entries_, {})) {
@@ -230,21 +226,6 @@ class LoopPool::Worker final : public Waker {
     windows_.clear();
   }
 
-  /// Gives the lightest loop to the least busy thread, if that evens their loads.
-  void pass_loop() {
-    Worker& target = **std::ranges::min_element(pool_.workers_, {}, [](const auto& worker) { return worker->mean_busy_share_.load(); });
-    Duration total_duration{1};
-    for (const Entry& entry : entries_) total_duration += entry.busy_duration;
-    const double share = mean_busy_share_.load() * Seconds(entries_.back().busy_duration) / total_duration;
-    if (&target == this || target.mean_busy_share_ + share >= mean_busy_share_ + 0.05) return;
-    target.mean_busy_share_ = target.mean_busy_share_ + share;
-    mean_busy_share_ = mean_busy_share_ - share;
-    --loop_count_;
-    target.assign_loop(*entries_.back().loop);
-    entries_.pop_back();
-  }
-  std::atomic<double> mean_busy_share_ = 0;
-
   double compute_peak(double Usage::* field) {
     const auto peak = windows_.begin() + windows_.size() * kPeakPercentile / 100;
     std::ranges::nth_element(windows_, peak, {}, field);
@@ -259,7 +240,7 @@ class LoopPool::Worker final : public Waker {
     period_start_ = now;
     windows_.clear();
     const auto field =
-kTrials && now - pool_.trial_time_ >= pool_.trial_interval_ ? &Usage::load : &Usage::busy_share;
+        now - pool_.trial_time_ >= pool_.trial_interval_ ? &Usage::load : &Usage::busy_share;
     const auto target = std::ranges::find_if(pool_.workers_, [&](const auto& worker) {
       return worker.get() != this && worker->is_active() &&
              worker->peak_.*field + peak.*field < kMaxMergedLoad;
@@ -319,7 +300,7 @@ LoopPool::~LoopPool() {
 Status LoopPool::add_loop(SystemLoop& loop) {
   ASSIGN_OR_RETURN(FileDescriptor wakeup, create_event_descriptor());
   const std::lock_guard lock(mutex_);
-  if (workers_.size() < knob("XC", 1000)) workers_.push_back(std::make_unique<Worker>(*this, std::move(wakeup)));
+  workers_.push_back(std::make_unique<Worker>(*this, std::move(wakeup)));
   workers_.front()->assign_loop(dynamic_cast<PooledLoop&>(loop));
   return {};
 }

@@ -1,7 +1,6 @@
 #include "postgres/wal_compressor.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "base/check.h"
 #include "postgres/compressed_wal.h"
@@ -77,8 +76,6 @@ CompressedWal WalCompressor::compress_wal(Lsn begin_lsn, std::span<const Bytes> 
   CompressedWal compressed = compress_block(begin_lsn, wal, codec);
   add_block({begin_lsn, {parts.begin(), parts.end()}, size, start_time, compressed});
   policy_.record_compression(loop_.get_time() - start_time);
-  static const bool yields = getenv("XY");
-  if (yields) std::this_thread::yield();
   return compressed;
 }
 
