@@ -29,6 +29,37 @@ peak's benchmark, but every real host has such a stream. What would isolate it i
 | A window of 512 KiB per stream instead of 4 MiB | An overloaded stream's wait moves from its lane (64 to 5.6) into its socket. The quiet streams gain nothing (20), and a distant native primary needs the window, so it stays |
 | Moving a busy stream to another lane | Not built. In these overloads the lanes were 55 to 60% busy, and all were alike. It may matter under skew: with Zipf 1.0, two of three published runs had a worst stream's p99 of 21 and 38, which was not traced. Closing the stream and opening it on another lane would drop its primary's and standbys' connections; [keeping them](loop-pool.md#options) needs every timer and batch to move |
 
+## Quiet streams pinned the segments
+
+With the record deltas, the slowest 1% of the quiet commits in overload spent 18 to 37 ms in their lane, of 23 to 42 in all. In over half of the intervals of 2 ms, a lane found the journal short of segments.
+
+A stream counted as retained only after its log had stayed for 4 s. Until then, each quiet commit went to a segment of the busy streams, and kept it from being freed. At 21 segments a second, that filled
+the journal of 4 GiB in 3 s. A journal that is short of segments opens no further head, so the quiet log stayed in head 0, **every segment needed compaction, and the shortage sustained itself.**
+
+The class now follows from the stream's rate: it is retained if a WAL segment takes over 4 s to fill, which shows within 100 ms of a stream's start and 1 s of a drop in its rate. No run has been short of segments since. It also ends
+a hold of 30 s, in which an idle stream that became busy shared the segments of the quiet ones. One run of 3 s each, with 0.6 to 0.8% steal time unless stated:
+
+| Variant | Thousand commits/s | Quiet streams: p50 | p99 |
+|---|---|---|---|
+| Before (4.4% steal time) | 2,071 | 6.8 | 21 |
+| The class by rate, groups of 4 MiB | 2,505 | 5.3 | 11 |
+| **The same with 2 MiB** (7.8% steal time) | 1,764 | 3.8 | 8.0 |
+| The same with a window of 512 KiB per stream | 2,107 | 3.2 | 7.2 |
+| That with 1.5 MiB | 1,841 | 2.5 | 6.2 |
+| 1 MiB and a window of 256 KiB, before the class by rate; invalid | 1,268 | 2.1 | 5.2 |
+| 2 MiB without the next two changes (1.2% steal time) | 1,946 | 3.3 | 6.7 |
+
+- **A quiet log is staged at once while groups are long**, also past its lane's share.
+- **Busy sockets share one receive of 64 KiB per iteration**, after the quiet ones. So the backlog waits in its socket, and a lane's iteration does not grow with the number of overloaded streams.
+
+Together they take the median in socket and lane from 0.57 to 0.2 ms, **but they did not lower the p99 in overload**, which the writes make. Beside bulk loads, the two took the busy streams' p99 from 3.3 to 2.8 ms and the cores from 9.2 to 8.6, in one run each.
+The window stays at 4 MiB, because its effect is within the noise.
+
+The smaller bound applies only after a group of 1 MiB, so a busy lane under skew keeps its old share. It costs a sixth of the highest rate of a host that its disk limits, and probably as much for incompressible log, which was not measured.
+
+**No bound meets 1.5 times the control's 1.9 ms.** A quiet commit waits for the rest of one write and for its own, and this disk needs writes of 0.9 ms or more to carry 90% of the peak, with a p99 of twice that.
+It serves one request at a time, so [a write beside the large one](write-at-the-peak.md#several-groups-in-flight) waits for it as well. Even at 1,600,000, without an overload, the quiet streams' p99 is 4.6 to 6.
+
 ## A light load
 
 Where the CPU time goes at 100,000 commits/s without polling, in cores, from one profile:
@@ -73,3 +104,18 @@ writer, 200 for lanes and 400 for those primaries, it was 6% in the only traced 
 At 600,000 commits/s on journals of 4 GiB, killing the owner gave gaps of 466 and 1,270 ms, and broke a slot. The benchmark has no controller, so the standbys wait for their owner, and 900 MB/s for 3 to 4.5 s
 is about that capacity. The cases now have 16 GiB. Freezing it for 2 s gave 25 and 53 ms. With 16 GiB, a kill gave 20, 31 and 70 ms, and the third run could no longer carry the load. Both hosts
 then write a backlog to never-written blocks of one disk, on which it is known to slow down, but no control separated that. Whether a gap lies at the fault or during the catch-up was not recorded.
+
+Later runs recorded each gap over 10 ms, each transfer to the disk and each stall of a vCPU, and traced the mirror. **No long gap lies at the fault. They lie in the 2.5 s after the owner's return.**
+
+| Cause | Evidence | Change |
+|---|---|---|
+| [The mirror stopped acknowledging](bug-mirror-stalls-after-owner-restart.md) | Gaps of 220 to 700 ms in five of five kills with the record deltas | Fixed |
+| The benchmark's primaries send the returning host its backlog at three times the live rate, on the threads that also commit | Their 8 threads are 93% busy. After a freeze, the slowest 1% of commits spend 17 of their 23 ms before the mirror's receive and after its acknowledgement | 14 threads. With 20, the gap was 21 ms instead of 27 to 36 |
+| The returning host's groups delay the mirror's writes on the one disk | A write's p99 rises from 1 to between 3.6 and 5.7 ms | Groups of 2 MiB: 1.5 ms after a freeze |
+
+The second and third are properties of one machine: PostgreSQL has a process per sender, and two hosts have two disks. While the owner is down, the p99 is 7 ms after a kill and 2 after a freeze. The probable cause is
+the benchmark's 4,000 connection attempts a second.
+
+**The fall to 451,000 commits/s did not recur** in seven kills. It cannot have been a backfill: a PostgreSQL witness resumes from its slot on the primary. A machine whose disk wrote new blocks at 220 to 670 MB/s
+showed the same picture, 302,000 commits/s and timeouts, from the first second and so before its fault. Two hosts then needed 1,230 MB/s, and 1,900 during the catch-up; with the deltas they need 770 and 1,470.
+That points to the disk, but the original run had no trace.

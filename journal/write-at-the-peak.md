@@ -104,9 +104,58 @@ for 5 s. In the simulator that took such copies from 9.4 MB to 0. The p99 did no
 Free segments were reused in the order of their release, so after a backlog the appends cycled through the whole pool, which this disk [writes at a quarter of its rate](segment-lifetimes.md#stalls).
 The most recently freed ones now come first. A simulated journal rewrites at most 16 files instead of 146; the effect on a real disk was not measured.
 
+## A change of segment without further writes
+
+Skipping the index, the manifest record and the second write of a split group altogether, which is unsafe, gave an upper bound. With quiet streams, in runs of 3 s before the record deltas:
+
+| Commits/s | With those writes: p50 / p99 (steal, %) | Without |
+|---|---|---|
+| 1,200,000 | 2.6 / 10 (6.6), 1.8 / 6.7 (1.3) | 1.6 / 6.5 (1.6), 1.4 / 5.1 (0.5) |
+| 1,600,000 | Saturated at 1,451,000 (3.2) | 2.7 / 30 (1.8) |
+
+The safe form applies to transient segments, while they are filled and released within seconds and a third of the pool is unused:
+
+- **The index is written 3 s later**, and not at all if the segment is free by then. A crash leaves those segments without one, and their first reader rebuilds it.
+- **One manifest record names three successors.** The pool keeps four more spare segments, and a restart scans up to two more full ones. That restart was not timed.
+- **The head is retired before a group would span two segments**, which leaves at most 1/32 of it unused.
+
+At 1,600,000 commits/s the manifest's writes fell from 65 to 12 a second. The worst stream's p99 was 9.8 and 5.6 ms with the three, and 11.3 and 8.7 without, in alternating runs of 3 s with 0.8 to 2.8% steal time.
+That is within the spread of such runs, and the three were not measured separately.
+
+Deferring every index failed `LeavesMostlyLiveSegmentsAndReadsThemOnceForAllLogs`: after a crash, a backlog's segments were read twice. A first version was also off while any other head was open,
+and so never applied beside a quiet stream.
+
+## Several groups in flight
+
+The commit "Keep the variant with several groups in flight" has a writer thread per group, and a window of bytes per lane instead of a share per group. **It gained nothing.** One run of 3 s each, before the record deltas:
+
+| Writers, window | Thousand commits/s in overload | Quiet streams: p50 / p99 |
+|---|---|---|
+| One, 4 MiB | 1,802 | 6.2 / 20 |
+| Two, 3 MiB | 1,721 | 6.5 / 23 |
+| Two, 2 MiB | 1,728 | 4.1 / 12 |
+| Three, 3 MiB | 1,751 | 6.6 / 22 |
+
+At 1,200,000, two writers had a p99 of 12.6 and 13.6, and one had 10 and 6.7. `fio` explains it: only the bytes in flight count on this disk. One write of 1 MiB carries 2,677 MB/s in 362 µs, and two of
+512 KiB carry 2,651 in 366 µs.
+
+## The second write for quiet streams
+
+A quiet PostgreSQL stream keeps its current WAL segment for a minute, so its log goes to [the retained head](segment-lifetimes.md), and each group with one of its commits takes two writes.
+**That is now the largest cost in the journal.** Ten streams of 200 commits/s, in runs of 3 s with at most 1.1% steal time:
+
+| Commits/s | Without them: p50 / p99 | With them | Groups with two writes |
+|---|---|---|---|
+| 400,000 | 0.83 / 1.7 | 0.89 / 2.0 | 45% |
+| 1,600,000 | 1.1 / 2.8 | 1.8 / 5.6, and 3.2 / 9.8 | 72 and 90% |
+
+At the peak, the time between two of the writer's own writes grows from 70 to 230 µs. Starting the larger write on the writer's thread, and the smaller on a worker, changed nothing (1.9 / 6.8).
+
+Not built: write quiet log into the transient batch, keep its blocks in the block cache, and let compaction move it as soon as the rest of its segment is released. That would replace about 950 further writes a second by
+about 40 (computed). It needs a limit that keeps compaction from [becoming what appends wait for](fair-lanes.md#quiet-streams-pinned-the-segments).
+
 ## Not tried
 
-- Several groups in flight. Acknowledgements follow the sequence, so a second write saves at most its own duration after a slow one, and [the model](loop-pool.md#groups-in-flight) showed a longer tail.
 - One checksum for the journal and the WAL's records. After compression the journal's is under 1% of a profile of the host.
 - A smaller share of a write for PostgreSQL's bulk loads. Two of them commit 487 MB/s, which adds about 150 KB or 0.06 ms to a write (computed).
 - Mounting with `lazytime`. Each write changes the file's modification time, which ext4 may write with the next flush.
