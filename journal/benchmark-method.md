@@ -52,3 +52,31 @@ advances a slot, so they listen too.
 
 Each trial of a search now starts its own log host. The streams of an earlier trial kept their last WAL segments, and kept dialing
 ports that a later trial could reuse.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| | |
+|---|---|
+| `valid`, `errors`, `verification_errors` | Wrong answers, and why the run is invalid |
+| `acknowledged_writes`, `unknown_writes`, `refused_writes`, `verified_*` | The checker's evidence |
+| `groups`, `windows` | The commit figures per group and time window |
+| `catch_up_loaded_mb_per_s`, `disk_read_bytes_per_catch_up_byte` | Its part under load |
+| `disk_bytes_per_log_byte`, `compression_ratio` | Write amplification and compression |
+| `replica_lag_p99_us` | Time until a replica has a commit |
+| `witness_cpu_cores`, `witness_rss_mb`, `bench_cpu_cores`, `cpu_steal_percent` | Resources of the log hosts and the generator, and CPU time lost to other guests |
+
+`--search` finds, within 5%, the highest rate
+at which the worst stream meets `--target-p99`. Other flags add skew, bursts, TLS, offline replicas or a crash.
+`--witnesses 2` starts a second log host. `--fault` kills, freezes or slows one for a time, without a controller, and
+`fault_window_p99_us` is the p99 of the window in which that begins. A synthetic PostgreSQL primary commits through either of the two, but does not
+list both in its settings, so they warn that its stream is unprotected.
+For `--postgres-wal FILE`, run `scripts/generate-pgbench-wal.sh FILE` first. The
+standbys ask for compression as the module does, unless `--no-compress-wal` is given, and decompress on the same machine. The primaries of
+`--idle-streams` and of `--bulk-streams` each have a thread of their own. With `--address`, the log host must run
+without etcd, and keeps the streams that each run creates. With `--scratch-etcd URL`, the log host can use an `--object-store`.
+`scripts/measure-offload.py` runs the outage of a region that way.
+
+`--tls` and `--postgres-wal FILE` add the costs of the cipher and of WAL's checksums, `--group-writer` writes for all lanes at once as the
+witness does, and `--lz4` compresses before the write. Its clients encrypt nothing.

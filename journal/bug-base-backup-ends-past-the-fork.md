@@ -40,3 +40,20 @@ no witness has the record before then. The module now fails a standby's backup o
 
 **Cost.** One round trip to the witness per backup. Without the witness a backup takes about 20 s longer, and it fails if no controller and no agent reaches both etcd and the primary for
 30 s. A backup that succeeds with the warning does not recover through the archive if the primary is lost before any witness has its end.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+So
+`pg_basebackup` and `pg_backup_stop` wait for the witness before they return:
+
+| What happens after the backup's end | Result |
+|---|---|
+| The witness has the backup's last record | Success |
+| After 3 s it lacks the record but confirms the term, as in a throttled stream | Success with a warning |
+| After a further `confirmation_timeout`, a controller or the agent confirms that no promotion has begun | Success with a warning |
+| Nothing answers for a further 30 s, as on a former primary | Error 57P03 |
+
+After such a warning, the backup's end is only on the primary. Take another backup if the primary is lost before commits
+resume.

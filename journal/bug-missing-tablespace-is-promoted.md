@@ -78,3 +78,17 @@ again before a controller, a rejoin or a primary's first statement has seen the 
 With `--no-module`, a backend's crash stays unnoticed too. With
 `shared_preload_libraries`, the same holds for a running server if an earlier replay has left a directory below the mount point, or if the
 volume disappears between the check and the record's replay.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| A volume is missing on | Effect | Remedy |
+|---|---|---|
+| A node that has restarted with the module | The server stops before it replays a change of that tablespace | Mount the volume, and start the server |
+| Another standby | It is not promoted | Mount the volume, and restart it. If it has replayed such a change, `status` asks for a rejoin |
+| Another primary that has replayed such a change, after a restart or a backend's crash | It refuses statements with error 58030, and is replaced within about 15 s | Mount the volume, and rejoin it |
+
+Before its restart with the module, a node can lose changes unnoticed if the volume returns before a controller has
+looked. A standby with a tablespace is therefore not promotable until that restart. A switchover refuses it, and a
+failover takes it only if no standby is promotable.

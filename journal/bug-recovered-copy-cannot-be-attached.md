@@ -17,3 +17,11 @@ the history at the first line that reached the new fork, which was the abandoned
 `ClusterMetadataTest.AncestorsThatARecoveryDidNotReachAreEmpty`, which replaces the case that expected the refusal.
 
 **Cost.** Release 0.2.0 cannot serve such a cluster, so it cannot be downgraded.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+It deletes the stream, and then reports an error for each node that is
+   down. If you skip this, `status` shows a copy at the primary's address as an asynchronous primary, and `attach`
+   accepts it only if it has all of the witness's log.

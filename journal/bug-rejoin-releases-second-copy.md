@@ -49,3 +49,18 @@ the fault that it closes leaves no node with the commits. `test_copy_that_admits
 A 0.2.0 log host does not. Nor does a restarted one while clients use all of `max_connections`, because it reads the primary's position over SQL; a
 controller then promoted the copy after 9 s, except under Patroni or without automatic failover. Release 0.2.0 resumed commits in both cases. No fix was tried.
 `test_copy_lets_commits_resume_on_an_older_log_host` and `test_copy_lets_commits_resume_while_the_witness_gets_no_session` are expected to fail.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### A rejoin while the stream is at its cap
+
+A rejoin finishes only once the witness has all the WAL of the new copy. A stream at its cap accepts no more WAL, so the
+standby that holds it there must give way:
+
+| The stream is held by | What happens |
+|---|---|
+| This node | Its old position is released, and commits wait until a standby streams |
+| This node, with usable data, while no other standby streams | The base backup replaces the data without that wait. After `--no-module` with several standbys it fails instead: start a standby first, or empty a damaged directory |
+| Another standby | Start, rejoin or remove that one |

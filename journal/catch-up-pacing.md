@@ -41,3 +41,13 @@ One real standby returns after 15 s, to a primary with 60 MB/s of WAL in 4,000 c
 |---|---|---|
 | 0.3.0 | 78 | Stayed at 610 to 760 MiB for 15 of 17 samples, and was 443 after 25 s. Starved in 11 samples, with no problem listed |
 | By the median, with compression | 118 | Was gone after 16 s. Never starved |
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| The reader | Its rate |
+|---|---|
+| A reconfiguration, or the only connected replica once it is past half the cap | Unlimited |
+| A stream with no current replica | At least `--min-catch-up-ratio` (1.25) times its write rate |
+| Any other replica | Unlimited while commits meet the objective. As they slow down, twice and then 1.25 times the write rate. All readers together always get 32 MiB/s, or 2 MiB/s each up to 512 MiB/s |

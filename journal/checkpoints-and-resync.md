@@ -53,3 +53,27 @@ against 3.7 and 11.5 ms (256 KiB, 1), 5.0 and 11.7 ms (256 KiB, 7), and 4.2 and 
 unexplained stalls of about 0.1 s. Other jobs' preprocessors and file deletions ran meanwhile. In a block trace, the only long device
 operation was the discard of the previous checkpoint, 6 to 8 ms for 30 MB, because ext4 was mounted with `discard`. Overwriting
 a recycled file would avoid it, but needs an atomic exchange of two names, and was not built.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| At its start, the node finds | It then |
+|---|---|
+| The directory of another or a deleted stream | Refuses it, and keeps its records |
+| An older record in etcd than in the directory | Waits for `registry recover` |
+| An old copy of the directory | Catches up before it serves |
+| No usable checkpoint | Replays the log if that starts at 0, and otherwise resyncs. After an I/O error, it first waits until another database node has the data |
+| Unreadable log | Reads those bytes from another member. While none has them, it reports an `unusable_reason`, and tries again every 2 s |
+
+A replica discards its log only once another database node has applied it, or for `promote --allow-data-loss`.
+
+A checkpoint starts when the log since the last one exceeds both `checkpoint_interval_bytes` and that checkpoint's size, or
+a quarter of the log's space. Damage in applied log starts one too. It normally takes an eighth of the time of the event
+loop and the disk, and more if it falls behind. The log shrinks to leave room for a checkpoint or a resync.
+
+A node keeps log for the slowest replica in up to half of its space, so that it can supply a new witness. A primary never
+releases log that no active replica has, and stops accepting writes at 7/8 of its space.
+
+A node serves four snapshots at a time, and drops one that is not read for 10 s. After a crash of either side, the
+transfer starts again.

@@ -66,3 +66,14 @@ Two checks depend on chance, because any change of the product changes what a si
 
 - No seed up to 20,000 detected `fence_at_reconnect` on 067d25b. Seed 23,325 did, and one seed below 1,300 each with `--two-witnesses` and `--reuse-hosts`. It needs a scenario of its own.
 - `BackfillLoadTest.ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner` measured 2,924 ms against its limit of 2,800 on c511ebc, and has passed since cee75ec without a change that aimed at it. [Its cause](bug-paced-copy-stalls-replicas.md#the-floor-did-not-apply-to-backfilled-log) was found later.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+The linters, the mutants and the sanitizers' builds run under `SCHED_IDLE` beside the stages that start labs. The fault
+campaigns are the only labs while they run, and the fuzzers run last.
+
+A lab needs about half a core while idle and prewrites 450 MB of journal, so CI keeps the labs' journals and etcd on `/dev/shm`.
+PostgreSQL's data, and everything in the fault campaigns, stays on disk. The scripts pass their arguments to pytest, so
+`scripts/test.sh --basetemp /dev/shm/tests` does the same.

@@ -34,3 +34,19 @@ controller promoted a replica, which then had to apply the same transaction.
 
 A thread that reports unconditionally would hide a hung primary. It reports only while the database
 thread's CPU time advances, and for at most `busy_timeout`.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### Limits
+
+Each listener accepts the stated number of connections, or the stated fraction of the open file limit if that is less.
+256 descriptors are reserved for the journal. Every handshake must end within 10 s.
+
+| Listener | Connections | Other limits |
+|---|---|---|
+| Native protocol | 16,384 outside sessions, or 1/4; 1,024 without a request; 16 per certificate of a database node or monitor. Idle ones are closed first, or after 60 s | A connection is not read beyond 256 requests or 16 MiB. Beyond 256 MiB in all, or 32 MiB of incomplete frames, the largest is closed |
+| PostgreSQL | 4,096, or 1/4; 64 per stream, where a replica displaces other clients; 512 unauthenticated, or 1/8 | 10,000 bytes per message; 30 s of silence |
+| Redis | 10,000, or 1/2 | 128 MiB and 1,048,576 arguments per request; `client_memory` in all, and half of it per reply. A client with half of it in unread replies and 4,096 waiting requests is closed after `commit_timeout` |
+| Monitoring | 256, or 1/16 | 8 KiB and 10 s per request |

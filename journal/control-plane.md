@@ -134,3 +134,19 @@ time out in their own queue. That is a calculation; the collapse was not traced.
 The two were not measured apart. The simulator itself scanned all registry keys for each change, and all connections for each new one.
 
 The cores are those of the cost model, and do not test the real leader's single loop. That takes 0.23 cores for 400, so it would end near 1,700 clusters. The batched observers were not built: no measurement at 400 needs them.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+After a witness has restarted, a PostgreSQL replica's agent sets `log_report` if the node's files have no log of the active `term` above `end_lsn`. It counts
+as that replica's answer while the listed witnesses have the `witness_incarnations`, and one of them or the term's start reaches `end_lsn`.
+
+Patroni's hook sets `promotion_request` to the active `term` and a new `id`. For each `id`, the leading
+controller makes one attempt to promote the node, if that term is still active and Patroni's leader key names the node.
+
+The record has no lease, so it does not show that the node runs. A starting node exits if another process with its
+name answers at that address, or if the record belongs to another kind of node or another stream's member.
+
+A proxy or other client with access to etcd finds a stream's primary by watching
+`streams/STREAM`, and reading the `client_address` of `active.primary.name`. An application's certificate has no such access.

@@ -89,3 +89,29 @@ so the end needs a proof: it lies above the last checkpoint, the rest of its pag
 | A standby's WAL is what it had at the override | A check from outside. After an override that keeps the primary and its timeline, a reconnecting standby overwrites its segment, and the list named the wrong commits. Such a standby's WAL now counts as unreadable |
 
 `pg_waldump` would list the transactions too, but its exit status does not tell the end of the WAL from damage either, and its text changes between versions.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| Flag | Meaning |
+|---|---|
+| `--zone ZONE` | The zone that the primaries leave |
+| `--failure-domain NAME` | Only this domain. It needs `--zone`, or the form `ZONE/NAME`, if several zones have that name |
+| `--to-zone ZONE` | Promotes only replicas there. Alone, it selects every stream that has a replica there and its primary elsewhere |
+| `--concurrency N` | The most promotions at once. The default is 256 of streams that still commit, and 1,024 of the others. At most 20 and 40 of them go to one machine |
+| `--dry-run` | Runs every step up to the claim of a term, including the readiness check, and changes nothing. The real run can choose another of several equal replicas |
+| `--allow-data-loss` | Permits an override, but only for a stream that no node can continue with all its commits |
+
+### Duration
+
+From the start of the command to its end, with default flags and 30 ms between zones:
+
+| Set-up | Planned | After the zone's loss |
+|---|---|---|
+| 400 PostgreSQL clusters on 44 virtual machines, at 4,000 commits/s | 17.9 to 24.5 s (four runs) | 15.4 s |
+| 400 simulated PostgreSQL clusters: `walwitness-simulator --fleet 400 --controller-cores 4 --evacuate 0` | 6.4 s | 3.7 s |
+| The same with `--concurrency 32` | 19.7 s | 18.0 s |
+| A lab of 24 idle PostgreSQL clusters with TLS and agents, on tmpfs. The command's own links have no delay | 1.8 s | 4.5 s |
+
+The simulator charges the round trips and CPU time of logins and queries, and draws 0.1 to 0.2 s for each promotion. Each figure without a range is one run.

@@ -51,3 +51,31 @@ comma-separated list fails the first requirement. A plain TCP balancer fails the
 paused or partitioned member still accepts connections. The proxy already knows which members are
 stopped or cut off, so it serves that URL itself. Nodes get the list of all members, nearest first,
 so that the product's own endpoint failover is exercised.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### Status
+
+`status --json` prints:
+
+```json
+{"etcd": "http://127.0.0.2:25138", "tls": null, "proxy_pid": 4100,
+ "nodes": [{"name": "stream-0-home", "kind": "kv", "stream": "stream-0", "region": "home",
+            "pid": 4117, "state": "running", "address": "127.0.0.1:28571",
+            "peer_address": "127.0.0.1:16676", "metrics_address": null,
+            "data_directory": "/tmp/lab/data/stream-0-home",
+            "runtime_directory": "/dev/shm/walwitness-lab-5f0c2a9be1d4/runtime/stream-0-home",
+            "log_file": "/tmp/lab/logs/stream-0-home.log"}]}
+```
+
+`etcd` is one URL that leads to a working member. `kind` is `etcd`, `controller`, `witness`, `kv` or `postgres`, and
+`state` is `running`, `paused` or `dead`. `address` is for clients; in a PostgreSQL lab, a log host's is its PostgreSQL
+port. With `--tls`, `tls` has the operator's `ca`, `certificate` and `key` paths.
+
+Links with delay or a bandwidth limit pass through a proxy, which keeps at most
+10 ms plus the one-way delay of traffic in flight, at up to 1.25 GB/s per connection. On other links the kernel drops
+the packets, so a one-way partition soon stalls both directions. That needs `pidfd_getfd`; where it is denied, `up`
+implies `--proxy-all-links`. A direct connection that a paused node has not yet accepted still delivers its first bytes
+during a partition.

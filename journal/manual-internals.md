@@ -226,3 +226,39 @@ nothing as applied. It repeats that within 6 ms of going idle and every 100 ms, 
 only when a report arrives. It reconnects after 3 s of silence, unless it is sealed. It relays the oldest hot standby
 feedback, also of a disconnected standby until its slot breaks or the witness restarts. While commits wait for a
 replica, a fast shutdown of the primary waits too.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+`--failure-domains N` spreads the zone `home` over that many domains. Copy both directories to each machine, and run the actions of `node.py --site-directory SITE --runtime-directory RUNTIME --work-directory WORK --address ADDRESS`:
+
+| Step | Machines | Action |
+|---|---|---|
+| Set up | All | `prepare`, `create` |
+| | Operator | `grant` |
+| | All | `start --tmpfs-directory DIRECTORY` |
+| | Operator | `attach --label LABEL`, `wait` |
+| Run | Clients | `load --label LABEL`, `stop-load --label LABEL` |
+| | Operator | `promote --label LABEL --to-zone ZONE`, `set-witnesses --label LABEL --witnesses N`, `record-status` |
+| | Operator | `evacuate --label LABEL --flags="--zone home"` runs one `evacuate`, whereas `promote` runs one command per stream |
+| | Databases | `discard-lost-commits` rejoins the nodes whose agents refuse after an override |
+| | Any | `signal --signal-name STOP` freezes a machine's processes, `CONT` resumes them, and `KILL` ends them |
+| Check | Clients | `verify` looks for every acknowledged insert on its stream's primary. `--plant-loss` shows that it can fail |
+| | All | `collect --output-directory DIRECTORY` |
+
+Extract each archive to `RESULTS/ADDRESS`. `report.py event` then prints the phases of a failure, `report.py machines` the use of resources,
+and `report.py messages` the controllers' log.
+
+For a large backlog, create a site with one stream and a group `store@home=...` of one, or of 4 to 16 machines for MinIO. Then:
+
+| Step | Machines | Action |
+|---|---|---|
+| Before `start` | All | `enable-segment-checksums`, `start-store --program MINIO --drive-directory DIRECTORY` |
+| | Operator | `create-bucket` |
+| After `attach` | Operator | `load-wal-sample --wal FILE`, and `record-backlog --seconds N` in the background |
+| With `west` cut off | Any | `write-wal --label LABEL --megabytes-per-second N --seconds N` |
+
+After the catch-up and `collect`, `backlog_report.py --result-directory RESULTS START_TIME END_TIME` prints its rates, and compares the checksum of every WAL segment with the primary's.
+
+`walwitness-simulator --fleet 400` runs the same cases on a model of PostgreSQL whose logins and queries cost CPU time and round trips.

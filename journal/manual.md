@@ -33,3 +33,24 @@ which, with the new known issues, raised the count by about 3,000 words. The tes
 
 One wrong guess: the set-up guide looked complete because a test runs its commands. It named neither the ports nor the module package that
 PostgreSQL 16 to 18 need, and listed the required settings after the command that checks them.
+
+## Shortening it again
+
+The pages of 0.4.0's features brought docs/ to 45,800 words in 42 pages. The aim was 36,000, without compressing a sentence.
+
+| Option | Result |
+|---|---|
+| Shorten sentences | Not tried, because that had made the manual of 0.3.0 unreadable |
+| Delete the tables of flags, which `--help` has, and what two pages said | Done |
+| Move timings, decision tables and rare branches to the journal entry of their subject | Done. They are under "Details that left the manual" in each entry |
+| Merge small pages | Done for four: the rejoin into the agent's page, the WAL archive into backups, tablespaces into the module's page, and the removal into the installation. Code and packaging name 31 of the others |
+| Move the byte layouts, the workload file's keys or the procedures for certificates and etcd | Rejected. They are the only description of a format or a repair |
+
+**The aim is missed:** docs/ has about 38,300 words in 38 pages, of which `performance.md` has 3,300. A new operator's path, which the README now lists apart from the
+reference and contributor pages, has about 6,800.
+
+One wrong guess: `tools/bench/workload.h` seemed to document the workload file, but its fields have other names than the keys. That section stayed.
+
+The check against the code found stale statements in pages that a change had not touched. `operations.md` said that `status --check` ignores orphaned log and pending restarts, and
+quoted a warning that no longer exists. `configuration.md` said that `walwitness-setup` sets no failure domain. The runbook and the page on failure domains
+ignored that an override keeps the object store's log.

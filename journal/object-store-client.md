@@ -57,3 +57,38 @@ can cost a slot, never a commit; `object-store check` reports it. A cluster has 
 
 The first version began at the first stored object. That lies on the 16 MiB grid, so a native stream's `log.bin` would have begun inside a record whenever the lowest slot had advanced.
 It now begins at the stream's floor, where the local log would have begun without a store.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| Setting | Sources, of which the first that is set applies |
+|---|---|
+| Region | `AWS_REGION`, `AWS_DEFAULT_REGION`, the profile's `region`; `us-east-1` for a server other than AWS's |
+| Endpoint | `--object-store-endpoint`, `AWS_ENDPOINT_URL_S3`, `AWS_ENDPOINT_URL`, the profile's `endpoint_url`. The bucket is then in the URL's path |
+| Certificate authority | `AWS_CA_BUNDLE`, the profile's `ca_bundle`, the system's |
+| Proxy | `https_proxy` or `http_proxy`, unless `no_proxy` lists the host or it is on loopback |
+
+A change of these needs a restart. The client is tested against MinIO and SeaweedFS. It has not been run against Amazon S3, and its credential sources other than
+keys and `AssumeRole` only against mocks.
+
+- A log host starts 193 threads for the store, and opens up to 48 connections each for uploads and for downloads. A request fails after 20 s without progress, or after four attempts with backoff; the log host then repeats it.
+- The server verifies each upload by its MD5. The log host verifies each download by its CRC-32C, and then each block.
+
+The first source that is configured applies:
+
+| Source | Settings |
+|---|---|
+| Variables | `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY`, `AWS_SESSION_TOKEN` |
+| The profile `AWS_PROFILE`, or `default` | `aws_access_key_id`, `aws_secret_access_key` and `aws_session_token`; or `credential_process`; or `role_arn` with `source_profile`, `credential_source` or `web_identity_token_file`, and optionally `external_id`, `role_session_name` and `duration_seconds` |
+| A web identity, as in Kubernetes | `AWS_WEB_IDENTITY_TOKEN_FILE`, `AWS_ROLE_ARN`, `AWS_ROLE_SESSION_NAME` |
+| A container's endpoint | `AWS_CONTAINER_CREDENTIALS_RELATIVE_URI` or `_FULL_URI`, with `AWS_CONTAINER_AUTHORIZATION_TOKEN` or `_TOKEN_FILE` |
+| An EC2 instance's role, by IMDSv2 | Used if the store is AWS's or `AWS_EC2_METADATA_SERVICE_ENDPOINT` is set, unless `AWS_EC2_METADATA_DISABLED=true` |
+
+Profiles are in the files `AWS_SHARED_CREDENTIALS_FILE` and `AWS_CONFIG_FILE`, by default `~/.aws/credentials` and `~/.aws/config`. Single sign-on and MFA need a `credential_process`.
+Roles are assumed at `AWS_ENDPOINT_URL_STS` or `AWS_ENDPOINT_URL`, or else at the store's own server or AWS's regional endpoint.
+
+Only keys in variables need a restart to change. Temporary credentials are renewed 5 minutes before they expire. Other keys are read again every minute,
+and as soon as the server refuses them. While a renewal fails, the old credentials stay in use until they expire.
+
+No key or token is written to a log, to etcd or to `status`. The standard error of a `credential_process` is discarded for that reason.

@@ -87,3 +87,37 @@ No commit failed and no slot broke. The rows differ in their traffic too: equal 
 The target of 1.5 times the control is missed. Over the outage and the catch-up the host needs 5 more cores, for zstd, the store's writes to tmpfs and the returning standbys, and the commit's tail follows the machine's total use of CPU. We took no profile.
 The worst window is the first of the catch-up (10.5 to 56 ms), in which 40 standbys log in and 160 downloads start. Not tried: reusing the forwarder's frames, a cheaper codec for objects, a slow start of the downloads, and pacing by the commits' latency.
 [The profile](outage-latency.md) later showed other causes.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### Sizing
+
+For one log host with 40 PostgreSQL streams at 60 MB/s each, and a region that is offline for two hours. The figures are computed;
+Retention has the rule for the journal.
+
+| | Without a store | With a store |
+|---|---|---|
+| Journal | 25 TB | 8 GB, plus 3.5 GB for each second that the store may be down |
+| The disk writes | Each block once, at its sustained rate | The same few GB again and again, as in normal operation |
+| Store | | 17 TB of WAL, compressed to 6 to 10 TB; 143 uploads per second |
+| More memory | | Up to 2 GiB for uploads, and 1.5 GiB for downloads |
+| More cores | | 1 to 4 to compress, and 2 to 3 for S3 |
+| The log host is lost | Standbys that lag by more than `--primary-retention` must rejoin | They catch up from the store |
+
+Each lagging stream keeps up to 32 MiB on the disk, plus its log during one upload. While the store is down, the disk takes the whole write rate,
+until the host cap breaks the lagging slots. So a journal of 1 TB covers a store outage of about 5 minutes at that peak.
+
+The witness deletes an object once no replica needs it and a controller has recorded that in etcd. That takes 10 s for a
+short backlog, and a few minutes for a long one. Every hour it also removes what an interrupted upload has left. All objects
+of a deleted stream are deleted.
+
+For PostgreSQL it writes segment files, without history files. A native log, and WAL whose segment's start the term does not have, go to `log.bin`. At a gap the command
+keeps the log before it, and fails with the `--start-lsn` of the rest.
+
+`journal export` takes `--object-store` and `--object-store-endpoint`, and then includes the stream's offloaded log. `journal list` shows its ranges.
+Without the flag, the export writes the local log, and fails with the range that it lacks. At a missing or damaged object it keeps the log before it, and fails with
+the `--start-lsn` at which the stored log continues. A host that was replaced long ago can list objects that its successor has since deleted.
+
+A request to a directory store fails after 60 s without progress, also on a mount that hangs.

@@ -35,3 +35,23 @@ A record from before the last override is not used, because its positions can li
 
 If the primary and the witness are both lost while every replica lags, `promote --allow-data-loss` ends the log at the best replica, although the store has more. That log is kept as orphaned objects.
 To promote with it, a host would have to scan the last object for a record boundary before the controller chooses the end of the log, and the candidate would have to copy from that host within the attempt.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| Event | Effect |
+|---|---|
+| The store is slow or down | New log stays on the disk, and uploads resume by themselves. A replica that needs offloaded log waits. If every replica does, the stream shows as unprotected within 10 s, and a promotion waits for the store |
+| An object is missing or damaged | The log host fetches the range from another witness or a database node. If none has it, the slots below it break. No replica receives an unverified byte |
+| The primary and its log host are destroyed | `promote --allow-data-loss` continues at the last complete record in the store. The next witness first reads that whole backlog. If the store fails for 10 s, the log ends at the best replica, and the rest is orphaned |
+| A PostgreSQL primary restarts while its log host's disk is old or empty | Objects beyond the log that another node confirms can be of another branch. They become orphaned log, and the witness copies that range from the primary |
+| The log host restarts | Its metadata lists the objects, so it needs nothing from the store to serve |
+| The stream moves or fails over | The next witness uses the objects without copying them |
+| The log host is destroyed | The next witness takes the slots and objects from etcd, where a controller records them every 10 s. It finds newer objects by listing, and fetches the last seconds from the database nodes |
+| Two witnesses | The owner uploads. The mirror frees the same log, and takes the objects over |
+| A log host starts without its store, or with another | It keeps the slots and reports an `offload_error`. Restore the flag, or resync the replicas that lag |
+| The next witness has no access to the store | Placement avoids such a host. Otherwise it copies the backlog from the former witness, and slots beyond its host cap break |
+
+Uploads start once a controller has written the stream's offload record, which it does when every process runs release 0.4.0.
+From then on they need no controller. A log host that restarts resumes them when it reaches etcd.

@@ -65,3 +65,22 @@ override. That limit is in the manual.
 
 - An export needs a stopped host, so the runbook drains it first.
 - A `walkv` node discards its own dropped log. A PostgreSQL node already needs `--discard-lost-commits`.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+- Only `stream discard-orphaned` deletes orphaned log, on every log host that answers. The log outlasts restarts, `drain`
+  and `stream delete`, and is never copied to another host.
+- It takes space, so it lowers the host cap of the other streams. For PostgreSQL, the host also
+  keeps the start of the first WAL segment, and all earlier WAL that it did not know to be archived.
+- It does not make a stream unprotected. `status --json` has `orphaned_bytes`, in which two witnesses' copies count twice,
+  and the ranges in `orphans`.
+- It can consist of commits that were never acknowledged, because the host cannot tell.
+- A former witness keeps only what it has not already deleted. A host that was down
+  while the stream was deleted and created again keeps all its log of the former stream.
+- A log host of release 0.3.0 keeps no orphaned log, and refuses a data directory that has some.
+
+The stream starts a new head at `fork_lsn`, and can go on listing such a run as an archive, which then counts only below `fork_lsn`.
+The stream's metadata is saved only after the record. So a record that names the listed head is left from an interrupted
+transition: recovery deletes it, and the transition is repeated.

@@ -44,3 +44,11 @@ The simulator's clients no longer back off. One seed in 72,000 then acknowledged
 - The limit applied only while the oldest record was old. Whenever the backlog drained, the whole queue entered it.
 - A record that took longer than 20% of the timeout to commit ended the overload.
 - Such a record counted as the throughput of one instant, which admitted another as large.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+Its clients speak RESP2, or RESP3
+after `HELLO 3`. It serves connections in turn, in slices of 2 ms. It cannot interrupt one command or transaction, so each
+step of a failover can wait for one.

@@ -252,3 +252,21 @@ only of that. Refusing the option with `archive_mode = on` would have excluded n
 
 1,000 simulator seeds with `--parallel-flush` lost 1,823 unflushed records and wrote back 6,753, with no violation. `postgres_campaign.py -- --parallel-flush` on PostgreSQL 15 had 55 failovers, 18 of them with two witnesses, and no violation.
 With the option forced on, 115 existing tests of PostgreSQL passed. One differed, as designed: a commit that waited on a frozen `pg_wal` survives the failover.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+A change reconnects the witnesses to the primary, and needs no new term. The command is refused for a stream with `--patroni`, because Patroni rewinds
+a former primary without comparing its WAL. It is also refused until every log host and controller runs 0.4.0. Turn it off before a downgrade.
+
+If the primary cannot send WAL early, commits are as safe and as fast as without the option, and `status` notes that the stream
+`does not flush in parallel`. `status --json` has `has_parallel_flush`, and the cause in `parallel_flush_problem`:
+
+| Cause | Remedy |
+|---|---|
+| `shared_preload_libraries` has no module that supports it | Install the module of this release, and restart the node |
+| The layout of the server's WAL buffers is unknown | None; this build of PostgreSQL differs from the community's 15 to 18 |
+| Too many WAL senders use it | The limit is four. End the senders of former witnesses, and turn the option off and on |
+| The server cannot create a file in `pg_replslot` | Repair its disk, and turn the option off and on |
+| The primary is not connected | See the stream's state |

@@ -44,3 +44,17 @@ The first recipe for a broken standby was `rejoin --no-start`. Its test never fi
 saw a control file that was `in production`, and ran single-user crash recovery. That wrote a checkpoint
 on the primary's timeline, and the standby logged `record with incorrect prev-link` forever. `rejoin` now
 refuses `--no-start` for such a stream, and Patroni adopts the running server.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### Elections
+
+| Event | What happens |
+|---|---|
+| The hook fails, which takes 3 s on a node that needs a rewind | Patroni releases the leader key. If no member takes it within `loop_wait` and 5 s, the controller names each usable node in turn in Patroni's failover key |
+| A former primary still runs | The controller stops it, and Patroni rewinds it. Until then it reports itself as read-only, so Patroni rewinds no node to it |
+| A former primary takes the leader key | The controller also requests a switchover to the stream's primary. Patroni 3.0.2 overwrites the key when a frozen server wakes, which costs a restart of the real primary |
+
+While Patroni is paused, the controller writes no request.

@@ -20,3 +20,12 @@ few bytes. Hosts were ranked by their stream count, so one busy stream weighed a
 between sites whose limits differ that much. [The fleet](fleet.md#one-witness-and-two) has figures from separate
 machines, and [remaining-pauses.md](remaining-pauses.md#a-slow-disk) a device that saturates below its `max_write_rate`. `drain` and `stream create` know no rates, and
 place by count.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+Among equals within 16 MiB of the log's end, it prefers a machine
+  with fewer promotions in progress, and a less loaded witness.
+
+If a host becomes slow at a lower rate, that is its limit for the next ten minutes.

@@ -89,3 +89,13 @@ An earlier series with a writer thread, at a steal of 0.9 to 3.4%, gave a p50 of
 against 4.33 and 5.87 ms at 40,000 commits/s. At an offered 120,000, both completed 66,000 to 73,000;
 the cause of that common limit was not isolated. Neither reached a median of 2 ms in any run, so the
 throughput at that median is not measured.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+It stores the newest 100 history files, so that standbys can connect while the primary is down. Near their limit of 48 KiB
+the stream is unprotected, and beyond it the primary is refused.
+
+libpq makes every login, with its variables from the environment, but without `hostaddr` and GSSAPI encryption. Receiving
+is fastest with TLS 1.3 and AES-GCM, which PostgreSQL chooses by default.

@@ -41,3 +41,18 @@ node would hold every cluster's superuser password.
 - The progress of a base backup that waited for its checkpoint never reached the registry, because the
   write was rate-limited and repeated only on new output.
 - psycopg 3.1.7 applies `connect_timeout` to the whole host list, so it never passed a frozen first host.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+A failed repair is repeated after 1 s to 5 minutes. `walwitness status` shows the step or the error, in JSON as
+`agent_progress`. A recovery may take any time, but counts as stalled after 15 s of waiting in one file.
+
+The restart with the module waits until another standby is promotable, unless only that restart keeps all of them from
+being so. It also waits while failover is paused, while a library or TLS file is missing, while `pg_hba.conf` has an
+error, and while the restart would apply another pending setting. The agent's log has the reason.
+
+The last repair needs automatic failover and every witness, and applies only if no other node answers. It starts after 8 s
+for the first replica, 16 s for the second, and so on. If another node becomes the primary meanwhile, the standby is
+rewound. A locked standby whose witness has moved is rejoined after 15 s.

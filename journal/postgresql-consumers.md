@@ -60,3 +60,10 @@ Refusing connections to an unconfirmed primary would fail clients that a short o
 delays. Really setting `default_transaction_read_only` would have to be undone inside transactions. The module
 changes only what clients inspect: the parameter's status message, and `SHOW transaction_read_only`. After a
 failover, a multi-host client reached the new primary in 1.0 s; before, it chose the old one for a minute.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+- On a primary that subscribes to another server, a table's initial synchronization commits before it drops its slot on
+  the publisher. After a failure in between, the next apply worker drops the slot.

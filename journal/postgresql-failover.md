@@ -141,3 +141,45 @@ jobs. These show where the time goes, and are not a benchmark. Detection comes b
 
 The switchover also spent 5 ms on its pre-copy. `notify` includes the promotion. Each `ALTER SYSTEM`
 needs its own round trip, so a distant controller is slower; libpq's pipeline mode was not tried.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| | |
+|---|---|
+| `walwitness_standby.unverified_log` | Makes a standby refuse reads while it may have WAL that no witness has |
+| `primary_slot_name = walwitness_unverified` | A seal has ended a standby's copying of such WAL |
+| `primary_slot_name = walwitness_old_disk` | The node has returned on an old disk |
+
+Every controller keeps one session on each standby, so that a new leader needs no login for a failover. Before each
+`CopyBothResponse`, the module tells a witness the postmaster's start time in the parameter `walwitness_sender.incarnation`. Without
+the module, the witness asks in a second login.
+
+A node refuses each change if it knows a higher term. To get access, a controller ends sessions that hold advisory lock
+8602275989016047219, and the newest replication clients if fewer than two WAL senders are free. After a timeout it logs in
+to `template1`, because a locked catalog blocks only its own database. It stops any node whose history has left the
+stream's.
+
+A promotion may take any time while the startup process works. It has failed after 4 s without activity, also if one run
+of `restore_command` takes that long.
+
+A primary is also replaced if it is shutting down, or after about 15 s in one of these states:
+
+- Its postmaster starts no process. The module distinguishes that from an overload.
+- Its data directory or `pg_wal` is full or hangs.
+
+So the former primary is *demoted* instead:
+
+1. The successor streams from it.
+2. It gets `standby.signal` and a fast shutdown.
+3. The successor receives the shutdown checkpoint, and is promoted. The two logs do not fork.
+
+| Exception | Result |
+|---|---|
+| The shutdown checkpoint takes over 3 s | An immediate shutdown ends it, once the successor has all WAL. That needs `update_process_title`. The former primary replays its WAL when it starts, and needs no rewind |
+| The archiver has a backlog | The successor archives it. If the witness no longer has it, the former primary archives all of it before it stops |
+| `archive_command` takes 10 s for one file after the checkpoint | The agent or `rejoin` ends it |
+| The former primary fails, refuses the replication role for 10 s, or takes 120 s to stop | The successor is promoted at once, and the former primary needs a rewind |
+
+The former primary's slots are dropped after its start. Its failover slots stay if its agent or `rejoin` starts it.

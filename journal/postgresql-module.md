@@ -218,3 +218,46 @@ time. Sessions with and without the module alternated on one server.
 | | yes | 4.91 | 3.55 | 2.66 | 3.96 |
 
 The difference is smaller than the variation between runs, so these runs do not resolve the cost.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+These are read-only:
+
+| Name | Shows |
+|---|---|
+| `walwitness.version`, `walwitness.covers_replication` | The module's version, and whether WAL senders and workers have it |
+| `walwitness.uncovered_processes` | Up to 8 PIDs that lack the module |
+| `walwitness.outdated_processes` | Sessions whose module file has since been replaced |
+| `walwitness.active_senders` | The replication clients that receive data |
+
+Do not set `walwitness.wal_range`, `walwitness.postmaster_activity` or `walwitness_standby.unverified_log`. Log hosts and
+controllers use them.
+
+### What it prevents
+
+| Case | Without the module | With it |
+|---|---|---|
+| A waiting commit, also a two-phase one, is canceled or terminated | It becomes visible with one copy | The wait continues |
+| The server stops or crashes while a commit waits | Other sessions get its rows and notifications | They get neither |
+| The server restarts or is promoted | Unconfirmed commits are visible | Statements and subscriptions wait until the witness has the log |
+| A transaction without WAL takes a sequence's value, advances an origin or emits a non-transactional message | A failover can reuse the value | The commit waits |
+| A client learns a transaction's ID | A successor can assign it again, so `pg_xact_status()` is wrong | The successor skips 8,192 IDs |
+| A client reads `pg_prepared_xacts`, `pg_current_snapshot()`, `pg_xact_status()`, commit timestamps or origins | They show waiting transactions | The reply waits until the witness has the log |
+| `synchronous_commit` is below `on`, also in a subscription | No wait for the flush | The commit waits |
+| `synchronous_standby_names` lists other servers | Commits succeed without the witness | Error 55000 |
+| A former primary still runs | Its rows and errors are stale | They are held |
+| A standby restarts, also on an old disk | Its reads go backward | Error 57P03 until it has caught up |
+| A standby has a `restore_command` | It can show unconfirmed commits | Error 55000 |
+| A tablespace's volume is missing | Replay writes below the mount point | The server stops first |
+
+So that a successor's skip covers every ID, a write waits once 4,096 IDs have been assigned since the last one that the
+witness has. While the stream is throttled, that wait has no timeout.
+
+Every commit depends on the logins of the witness and the controllers, so nothing may block those:
+
+- They fire no login trigger.
+- A `VACUUM FULL`, `CLUSTER` or `REINDEX` of a system catalog commits without the witness. A failover can undo it.
+- Any other commit that has locked a catalog releases its locks after 500 ms. Other sessions are held until the witness
+  has it, and it loses its connection after `confirmation_timeout`.

@@ -175,3 +175,17 @@ binds prepared statements.
 
 `test_postgres_unanswered_pipelines.py` checks the argument itself: it sends random pipelines while the witness is stopped, and accepts no row, error or count but that of the last row above. It
 caught each of the four mutations that it was given. 9,600 further pipelines, on 15 and 18, found nothing.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+The statement must use only sequences and ordinary tables, and call no user-defined function. The tables that it changes
+may have no triggers except those of foreign keys. It still takes the round trip in these cases:
+
+- It fails, raises a notice, or is of the third kind and changes no row.
+- The replies exceed 8 kB, the client sends Flush, or the transaction writes no WAL.
+- It is of the first two kinds, and `exit_on_error` is on or the server's last confirmation is older than
+  `walwitness.deferral_window`.
+
+If the confirmation fails in a pipeline, the first buffered statement gets the error, and the transaction aborts.

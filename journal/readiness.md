@@ -66,3 +66,19 @@ them. A 0.1.0 controller would ignore unknown settings and promote, so such a re
 controller then cannot claim a term: its copy is outdated, and it refuses the new one. The command checks
 the releases first, but cannot see standby controllers, so a log host reports the stream as unprotected
 while an old one leads.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+The leader decides whether a replica is promotable with two kinds of check:
+
+| Check | What it tests | When |
+|---|---|---|
+| Full check | Every login and disk write that a promotion needs, over new connections, and a standby's settings | Before a planned change. For `walkv`, every 5 s. For PostgreSQL, every 60 to 120 s, and after a change |
+| Inspection of a standby | Its role, tablespaces, configuration files, free connections and slots, and that it replays WAL within 2 s | Every 4 s, over a connection that stays open |
+
+A change means that the standby has restarted or reloaded, that its postmaster hangs, or that its roles, credentials, data
+directory or log host differ. Most problems therefore show within 10 s, or 30 s if hundreds of standbys need a check at
+once. An expired certificate or a new firewall rule shows only at the next full check, within 2 minutes. A new leader
+reports its predecessor's findings until it has its own.

@@ -72,3 +72,11 @@ show this. The primary announces `commit_lsn` at once, but applies at most 256 K
 After a failover at 60 MB/s, the clients' backlog kept it behind a replica that was 30 ms away, and
 `workloads/failover-peak.toml` recorded three reads on the primary that were 278 to 5,731 writes older
 than an earlier read on that replica. A confirmation now also waits for the applier.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+The log ends at the members' highest `flush_lsn`. It ends at the witness's instead if that is known to cover every commit,
+and either the primary is replaced or no host has space for the rest. If the log is known to be short, a promotion needs
+`--allow-data-loss`.

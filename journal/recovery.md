@@ -145,3 +145,44 @@ this rule, since only one seed in a million had reached it; `LostTruncationTest`
 Memory is the highest of the three runs, above the 201 or 587 MiB that the process holds beforehand
 for the simulated disk. One sweep of all 64,050 segments at 17 TB (`--reads 64051`) peaked at 553 MiB.
 Steal time was under 0.1%.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+| Found | Result | Incarnation |
+|---|---|---|
+| An incomplete batch that is not known durable | It is dropped as a torn write | Continues |
+| The same, but with its header and entries, and without a watermark | It may be damaged instead, so its logs have an *uncertain end* | New |
+| A damaged payload, or a missing closed segment | The range is fetched again | Continues, unless the range ends its log |
+| A known durable batch is lost | A log that lost only bytes has a damaged range; any other ends there | New |
+| An active segment or the manifest is too short | The end may be lost | New, unless the watermark is reached |
+| The watermark is not reached | The end is lost | New |
+| The watermark is missing or foreign | The journal opens as it is | New |
+| Both manifests are lost | The journal is empty | New |
+
+A damaged range at the end of one log leaves the other streams intact. After a loss, `is_recovered_short` stays set in the manifest until every stream has saved the loss in its metadata.
+So does `uncertain_log_ids`. A log with an uncertain end suffices for a new term only once the other member has answered.
+
+### Unreadable blocks
+
+After a failed read, each block is tried three times by itself. The error can be transient, so nothing is discarded
+because of it. A device that then can read neither manifest copy has failed. A log host also reads a manifest once per `stall_timeout`.
+Once that has failed or hung for three times as long, the device's streams show as unprotected, and controllers move them.
+
+| Unreadable | Result |
+|---|---|
+| An unused block, an index, or one manifest copy | None; the index is rebuilt, or the other copy is used |
+| Log bytes | The range is fetched again, and reread until then. Its segment is not compacted |
+| A free segment that cannot be opened | Another file replaces it. After 32 such files, the device has failed |
+| A block that may hold an acknowledged batch which the manifest does not cover, or the only usable manifest | The start is refused, and `journal export` reports an uncertain end. Without a watermark, that includes the next block of each active segment |
+
+Recovery rewrites the last
+batches unless the watermark covers them, because after an I/O error they can be readable without being durable.
+
+If a returned device holds a second copy of a stream, the host uses the copy with the highest term, and within a term the
+one that ends last. It keeps the promises of both, and deletes the other's log once the first serves and lacks no older log.
+
+A run records a new history before it takes bytes of it. A damaged journal can recover the
+two from different terms, so each run ends where its history diverges from the stream's. For example, a run [0, 150)
+of term 1 ends at 100 if the stream's term 2 starts there.

@@ -71,3 +71,49 @@ index 131 in term 4, and the other two elected a second leader of term 4. Such a
 `/metrics` has the database size, and a transaction whose condition fails is still refused under the quota
 alarm, so neither needs `Status`. Giving controllers the root role for compaction would also let them change
 every permission. etcd compacts by itself every 10 s in the packaged configuration instead.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+The rollback goes unnoticed while every node that has seen a lost term is unreachable or has lost its state. Normally the
+stream then waits. It can get a second primary if the lost term's log hosts return on old disks, or if they had joined
+while every log host of the restored data was down. An edit that is made before a log host has read the restored data can
+also hide lost edits of the replicas and settings.
+
+### Rollback detection
+
+A record's *mark* is (`claimed_term`, `active.term`, `active.revision`) and its `attempt_id`. Each log host stores the
+highest mark that it has seen of every stream. A *poll* sends a mark to every log host, and fails if one has a higher
+mark or another owner of the same term. It succeeds with more than half of the votes,
+or after 100 ms with exactly half. An attempt or edit accepts exactly half only while one of the
+`process_ids` runs.
+
+An attempt polls before and after its claim. It also seals one member of each superseded claim, in case etcd has lost
+that activation. The edits to `joining` and `leaving` poll likewise: each consumes a `claimed_term`, whose owner is
+`claim_id`. Every edit of the witnesses skips 1,000 revisions, so that other edits of a restored record do not overtake
+it. A restarted native replica has its witness poll, and a log host polls before it trusts its `shutdown` key.
+
+A log host that reads a record below its mark writes `rollback_reason`, unless `recovery` has changed since before that
+read. From then on, only `registry recover` changes
+stream records. It sets `claimed_term` 1,000 above every promise and mark. An edit that was already in flight can give
+a restored record the mark of a lost one. A host stores a hash of the configuration with each mark. If it sees a second one, it stores the revision
+2^64 - 1, so the report stays.
+
+### Cluster identity
+
+The leader writes `store_id`, which is etcd's own cluster ID. Data with another `store_id` has been restored, and counts as a
+rollback until `registry recover` replaces the value.
+
+`process_ids` are the start times of etcd's processes, from their metrics. Each controller adds new ones while a listed one still
+runs, or once log hosts with more than half of the votes have no mark above the records. `registry recover` empties the list.
+
+In the second case, every stream enters `unconfirmed_streams`, unless all voters have answered. Each log host stores the names of the voters as
+marks, while a listed process runs and no stream is unconfirmed. A voter is one of the registry or of such a list, and a host without a
+list counts as silent. The leader removes a stream once its primary and all witnesses have answered with their logs and no
+later term. With more than half of those voters' votes, all replicas can replace the witnesses. Until then, an attempt needs the members' answers or an override.
+
+`cluster_id` is random. The leader assigns it once a stream exists and every log host, except drained ones without streams, has
+answered that it has none. Each log host copies it into its data directories. A host that starts with another cluster's etcd
+exits, and a running one ignores that etcd. If etcd has no `cluster_id`, the host follows no record and reports a rollback, and
+`registry recover` restores the ID. So empty a host's data directories before it changes clusters.

@@ -238,3 +238,45 @@ After a region outage the limit is the disk, which serves one operation at a tim
 earlier commit used 1,227 MB with [`--min-catch-up-ratio 0`](../docs/retention.md#catch-up).
 
 Under overload, the host completed 738,000 to 872,000 commits/s, and ten quiet streams had a p99 of 4.5 to 5.4 ms.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+A new term commits the writes that the primary had already accepted, but their replies wait for an active replica too. If
+no log host has space for them, they are dropped, provided that it is certain that none was acknowledged. Otherwise the
+stream waits until a host has space.
+
+A `walkv` record may be larger than the cap. If it does not fit on the disk, the stream moves or the record is dropped.
+After a drop, the primary refuses records of over half that size for a minute.
+
+### Backfill and repair
+
+A new witness starts with the log that the most advanced replica needs, so that commits resume quickly. It then *backfills*
+older log from former witnesses and database nodes. It repairs log that fails its checksum in the same way, in up to 1,024
+separate ranges per stream. Log that a replica has is backfilled once the primaries of the disk's new terms have connected, or
+after 3 s.
+
+A replica waits at a missing range. Its slot breaks in these cases:
+
+- Every source lacks the log.
+- The backfill makes no progress for `--backfill-timeout` (1 h).
+- It is connected and at its cap, the sources have failed for 3 s, and the witness has all the log of another replica.
+
+If the primary's log is damaged and the former witness does not answer, commits wait for that witness or for
+`resync --force`.
+
+### Former witnesses
+
+A former witness keeps its log while the configuration lists it as a source, and then until nobody has read it for
+`--retired-grace-period` (30 s). It deletes the log earlier if the stream is deleted, or if the disk is 3/4 full (7/8 while
+it is listed). That log does not lower other streams' caps.
+
+### Memory
+
+A primary may send one *window* of log beyond what is durable on the witness. The window is `--window-budget` (512 MiB)
+divided among the streams, between 64 KiB and `--max-window` (4 MiB). It is at most a quarter of the cap and of the
+guaranteed share.
+
+Up to 16 windows of recent log stay in memory for connected replicas. Each journal also caches up to 256 MiB of reads and
+128 MiB of indexes.

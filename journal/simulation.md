@@ -295,3 +295,40 @@ All 19 are detected. The seeds change with the code, and these come from three c
 After the clients' backoff was removed, seeds 1 to 10,000 passed, and all 22 mutations were detected on
 939a7d1. The new ones are `prepared_removal` (seed 919, `last_replica_removed`), and
 `commit_under_load` and `commit_reply` (seed 1, `no_progress`).
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+A seed draws up to 3 zones, 7 log hosts and 3 streams, with tiny segments and caps, so that compaction, throttling and
+resync occur within seconds. Process, network, disk, registry and operator faults overlap for 3 to 14 simulated seconds,
+often right after a step of a reconfiguration, an add or a removal, or while one witness lags. Data is damaged on one
+node at a time, because the promises cover one machine. A power loss keeps or drops each unsynced sector, so only the
+simulator checks flushes.
+
+The history checker judges what clients saw, and monitors check every frame and
+change of the registry. At each activation and drop and at 1% of the replies, the disks of the primary and of a listed
+witness must hold the commit without their unsynced writes. After the faults, every stream must commit, regain its
+witnesses and converge. The operator uses `--allow-data-loss` only if a member is lost and `--trust-disk` is refused for a write that the
+simulated disk has really torn, and every commit must survive that too. A stream that writes more than one window per round trip to any free host
+must gain its second witness under the load, but need keep it only afterwards.
+
+| Mode | Adds |
+|---|---|
+| `--postgres` | The databases are a model of the PostgreSQL server |
+| `--postgres --parallel-flush` | The primary sends WAL before its flush, its backends crash, and it loses unflushed WAL |
+| `--object-store` | An object store that is slow, down or throttles, loses replies, damages downloads, and loses or damages objects |
+| `--failure-domains` | Each zone has three failure domains, which are evacuated or destroyed. Not with `--postgres` |
+| `--fleet N` | N modelled PostgreSQL clusters, for timing. `--evacuate CONCURRENCY` evacuates their zone |
+| `--returning-witnesses` | Witnesses that were lost with the primary return after the override, and must keep the dropped log |
+
+No mode may orphan log without an override. In every mode, a failing seed is a bug.
+
+### Not simulated
+
+The simulator omits TLS, the real event loops, the etcd client, clock skew, data races and hanging disks. It
+rolls the registry back without a new cluster ID only where that can be detected, and until a
+host reports it, omits the drains and cancellations that could hide it. Unit tests can use its environment too: see `tests/environment/world.h`.
+
+The mutation of a pruned history runs with `--short-history`, since only about one other seed in
+20,000 reaches that case. That of a witness's truncation runs with `--reuse-hosts` for the same reason.

@@ -143,3 +143,16 @@ F is the failure timeout, 1 s by default. "Constant" means that the step's cost 
 | `CHECKPOINT` on the primary | `--timeout` | Progress: the checkpointer's work |
 | Crash recovery, sync, restore command | None | |
 | The copy's source, the witness, the started standby | `--timeout` | Constant, or only the command's exit status: the server keeps recovering |
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+Right after a new term, these timeouts grow by 0.5 s for each other term that has just begun on the same machine. They
+grow by up to 15 s while another new primary there answers, and otherwise by up to 3 s.
+
+The `promote` command performs a switchover, with all of its checks, unless a member has failed. While a member does not
+answer, it waits up to 4 s for one of these findings, and otherwise refuses:
+
+- No witness has heard the primary for the failure timeout, or for 1 s if the primary also refuses connections.
+- The only witness has not answered for 3 s, or 1.25 failure timeouts if longer, and the primary does not hear it either.

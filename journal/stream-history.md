@@ -47,3 +47,25 @@ The simulator does not charge for the larger records' JSON, so this shows only t
 | A log host with 40 streams | 2.0 s | 2.1 s |
 | 40 primaries | 1.7 s | 1.6 s |
 | The other 360 | 1.8 s | 1.8 s |
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### Causes
+
+| `cause` | Meaning |
+|---|---|
+| `create`, `delete`, `set`, `add_replica`, `remove_replica`, `promote`, `evacuate`, `move`, `drain`, `recover` | The operator's command of that name. A move is several edits. Patroni's promotions are `promote`, with a controller as the actor |
+| `primary_failed`, `witness_failed` and the other causes of a term | A controller's decision |
+| `maintenance` | A controller has updated an address or a setting, or has dropped a previous log host from the configuration |
+| `edit` | `postgres attach` or `stream delete` has changed a setting, or release 0.3.0 made the edit |
+
+### Pauses
+
+Controllers poll each log host five times per `--failure-timeout`, by default every 200 ms. A term's pause runs from the last poll at which an
+earlier term could commit to the first at which this one can. So it includes the time to detect a failure, the attempts that failed, and the wait for an operator.
+
+- It is an upper bound, and normally up to two poll intervals too long.
+- If a controller could not reach the log host before the term, that time counts too, even if the stream was committing.
+- It appears about a second after the term serves. It stays `null` for a stream's first term, for a term that never served, and if no controller ran from before the pause until its end.

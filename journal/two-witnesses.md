@@ -81,3 +81,28 @@ When the owner was killed for 1.5 s under high load, with no controller, its rep
 37a45bb gave that copy the priority of a catch-up, and 8dcb3fd only its floor. The commits' p99 rose in each of three comparisons: from 3.4 to
 168 ms, from 14.4 to 3,590, and from 7.3 to 55.6. Commits come first, so 0d0f0fb paces the copy again, and the replicas' lag remained
 until [the copy was read in order](bug-paced-copy-stalls-replicas.md).
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+### Two witnesses
+
+Each host needs the space and the write rate for the whole stream. Only the owner breaks slots. Past its own cap, the mirror
+just stops keeping that slot's log.
+
+A native primary buffers up to 32 MiB (`writer.max_lag_bytes`) for the slower witness. Beyond that, the witness skips ahead
+and backfills the gap. Replicas wait while the owner lags. With `--no-require-replica`, a slow owner is removed even if that
+breaks slots.
+
+A term starts with one witness. Adding and removing one are edits that pause nothing, and any process can resume them:
+
+| Add | Remove |
+|---|---|
+| 1. The host copies the log from the most advanced active slot | 1. An edit lists it as `leaving`. An owner then freezes its slots |
+| 2. An edit lists it as `joining`, so that every seal includes it | 2. The primary stops sending to it, and reports its `commit_lsn` |
+| 3. Once it serves, an edit makes it `counted`, and the primary connects | 3. Another witness holds the log up to there, without a gap |
+| | 4. An edit drops it, and passes on the ownership |
+
+`move` and `drain` are an add and a remove, also with one witness. They take a new term instead if the stream does not
+serve, if no controller leads, or if a step stays blocked.

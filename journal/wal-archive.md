@@ -106,3 +106,12 @@ any witness had its timeline, so its successor offered the file of a skipped ID,
 inferred from logs, the gapless form of a standby's file reached a primary. Every archive recovered whole. With a read command the
 report ends by itself. Without one, a refusing archive holds `archived_lsn` until an operator resets it, as for any duplicate.
 Not fixed: the successor cannot know what its predecessor archived.
+
+## Details that left the manual
+
+These passages describe 0.4.0 in the manual's former wording, and are not maintained.
+
+A restored copy that writes to the archive takes the lowest free ID, so a promotion
+  skips seven IDs and archives history files for them. With `walwitness.restore_command`, controllers also look for other
+  servers' timelines every 10 s, and skip those. Without it, an eighth copy between two promotions shows as a refused
+  history file, or goes unnoticed if `archive_command` overwrites files.
