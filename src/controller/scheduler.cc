@@ -8,6 +8,10 @@
 namespace walwitness {
 namespace {
 
+constexpr Duration kSampleValidity = std::chrono::seconds(10);
+/// One long replay must not leave its machine idle.
+constexpr double kMaxSlowness = 4;
+
 size_t get_index(WorkClass work_class) {
   return static_cast<size_t>(work_class);
 }
@@ -43,6 +47,7 @@ Scheduler::Ticket::~Ticket() {
     scheduler_.queues_[get_index(class_)].erase(*queue_entry_);
     return;
   }
+  if (class_ == WorkClass::kFailover && needs_one_machine_) scheduler_.record_failover(*this);
   scheduler_.count_ticket(*this, -1);
   scheduler_.schedule_grants();
 }
@@ -64,7 +69,9 @@ bool Scheduler::Ticket::should_avoid(const std::string& address) const {
 }
 
 Scheduler::Scheduler(EventLoop& loop, const SchedulerLimits& limits)
-    : limits_(limits), grant_timer_(loop.create_timer([this] { grant_waiting_tickets(); })) {}
+    : loop_(loop),
+      limits_(limits),
+      grant_timer_(loop.create_timer([this] { grant_waiting_tickets(); })) {}
 
 std::unique_ptr<Scheduler::Ticket> Scheduler::request_ticket(
     WorkClass work_class, const std::vector<std::string>& addresses, Task on_granted) {
@@ -106,10 +113,39 @@ size_t Scheduler::count_machine_work(const std::string& machine, WorkClass work_
   return std::reduce(counts->second.begin(), counts->second.begin() + get_index(work_class) + 1);
 }
 
+std::optional<Duration> Scheduler::find_failover_duration(const std::string& machine) const {
+  const auto sample = failover_samples_.find(machine);
+  if (sample == failover_samples_.end() || sample->second.expiry_time <= loop_.get_time()) {
+    return std::nullopt;
+  }
+  return sample->second.duration;
+}
+
+void Scheduler::record_failover(const Ticket& ticket) {
+  const Duration duration = loop_.get_time() - ticket.start_time_;
+  for (const std::string& machine : ticket.machines_) {
+    if (duration <= find_failover_duration(machine).value_or(Duration{})) continue;
+    failover_samples_[machine] = {duration, loop_.get_time() + kSampleValidity};
+  }
+}
+
+double Scheduler::compute_machine_load(const std::string& machine, const Ticket& ticket) const {
+  const auto count = static_cast<double>(count_machine_work(machine, ticket.class_));
+  const std::optional<Duration> duration = find_failover_duration(machine);
+  if (!duration) return count;
+  Duration shortest_duration = *duration;
+  for (const std::string& other : ticket.machines_) {
+    shortest_duration =
+        std::min(shortest_duration, find_failover_duration(other).value_or(*duration));
+  }
+  return count *
+         std::min(std::chrono::duration<double>(*duration) / shortest_duration, kMaxSlowness);
+}
+
 bool Scheduler::has_machine_capacity(const Ticket& ticket) const {
   const size_t max_count = limits_[get_index(ticket.class_)].per_machine.max_count;
   const auto is_half_loaded = [&](const std::string& machine) {
-    return 2 * count_machine_work(machine, ticket.class_) >= max_count;
+    return 2 * compute_machine_load(machine, ticket) >= static_cast<double>(max_count);
   };
   if (ticket.needs_one_machine_ && ticket.machines_.size() > 1 &&
       std::ranges::all_of(ticket.machines_, is_half_loaded)) {
@@ -126,9 +162,10 @@ bool Scheduler::has_machine_capacity(const Ticket& ticket) const {
 void Scheduler::start_work(Ticket& ticket) {
   if (ticket.needs_one_machine_ && !ticket.machines_.empty()) {
     ticket.machines_ = {std::ranges::min(ticket.machines_, {}, [&](const std::string& machine) {
-      return count_machine_work(machine, ticket.class_);
+      return compute_machine_load(machine, ticket);
     })};
   }
+  ticket.start_time_ = loop_.get_time();
   count_ticket(ticket, 1);
 }
 

@@ -68,6 +68,7 @@ class Scheduler {
     const bool needs_one_machine_;
     const std::shared_ptr<Task> on_granted_;
     std::optional<std::list<Ticket*>::iterator> queue_entry_;
+    TimePoint start_time_;
   };
 
   Scheduler(EventLoop& loop, const SchedulerLimits& limits);
@@ -79,7 +80,8 @@ class Scheduler {
                                          Task on_granted);
   /// Like request_ticket, for work that will load only one of `addresses`. It starts once one of
   /// their machines is below half of its limit and none is at its limit, and counts on the least
-  /// loaded one. So a slow machine leaves the waiting work to the others.
+  /// loaded one. Each unit of work counts more on a machine whose failovers have just taken longer
+  /// than those of another of `addresses`. So a slow machine leaves the waiting work to the others.
   std::unique_ptr<Ticket> request_ticket_for_any(WorkClass work_class,
                                                  const std::vector<std::string>& addresses,
                                                  Task on_granted);
@@ -90,20 +92,31 @@ class Scheduler {
 
  private:
   using Counts = std::array<size_t, kWorkClassCount>;
+  /// A machine's longest recent failover.
+  struct FailoverSample {
+    Duration duration{};
+    TimePoint expiry_time;
+  };
 
   static bool is_within_limit(const Counts& counts, WorkClass work_class, WorkLimit limit);
   bool has_total_capacity(WorkClass work_class) const;
   /// Returns the work of `work_class` and the higher classes.
   size_t count_machine_work(const std::string& machine, WorkClass work_class) const;
+  /// Returns count_machine_work, weighted by the machine's slowness among those of `ticket`.
+  double compute_machine_load(const std::string& machine, const Ticket& ticket) const;
+  std::optional<Duration> find_failover_duration(const std::string& machine) const;
+  void record_failover(const Ticket& ticket);
   bool has_machine_capacity(const Ticket& ticket) const;
   void start_work(Ticket& ticket);
   void schedule_grants();
   void count_ticket(const Ticket& ticket, int increment);
   void grant_waiting_tickets();
 
+  EventLoop& loop_;
   SchedulerLimits limits_;
   Counts running_counts_{};
   std::map<std::string, Counts> machine_counts_;
+  std::map<std::string, FailoverSample> failover_samples_;
   std::array<std::list<Ticket*>, kWorkClassCount> queues_;
   std::unique_ptr<Timer> grant_timer_;
 };

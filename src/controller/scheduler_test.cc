@@ -78,6 +78,29 @@ TEST_F(SchedulerTest, WorkForAnyMachineGoesToTheOneThatFinishesFirst) {
   EXPECT_FALSE(request_for_any("d").is_granted());
 }
 
+TEST_F(SchedulerTest, MachineWithSlowFailoversGetsFewerForAWhile) {
+  Scheduler scheduler(world_.add_machine("leader").start_process().get_loop(),
+                      {ClassLimits{.total = {0, 100}, .per_machine = {0, 24}}});
+  const auto start_failovers = [&] {
+    std::vector<std::unique_ptr<Scheduler::Ticket>> tickets;
+    do {
+      tickets.push_back(scheduler.request_ticket_for_any(kFailover, {"fast:1", "slow:1"}, [] {}));
+    } while (tickets.back()->is_granted());
+    tickets.pop_back();
+    return tickets;
+  };
+  auto tickets = start_failovers();
+  ASSERT_EQ(tickets.size(), 12 + 12);
+  world_.run_for(1s);
+  ASSERT_EQ(std::erase_if(tickets, [](const auto& entry) { return entry->should_avoid("slow:1"); }),
+            12);
+  world_.run_for(2s);
+  tickets.clear();
+  EXPECT_EQ(start_failovers().size(), 12 + 4);
+  world_.run_for(10s);
+  EXPECT_EQ(start_failovers().size(), 12 + 12);
+}
+
 TEST_F(SchedulerTest, GrantsInTheOrderOfTheRequests) {
   for (const char* name : {"a", "b", "c", "canceled", "d"}) request_ticket(name, kPlanned, "");
   release_ticket("canceled");
