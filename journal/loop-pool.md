@@ -69,6 +69,42 @@ for forwarders. It leaves the nice value, which would let any other process slow
 
 Longer rounds before a split (800 µs, for 16 ms) cut the cores at 100,000 commits/s from 5.1 to 3.4, and raised the p99 from 4.7 to 6.2.
 
+## The tail at medium loads
+
+These are single runs of 3 to 7 s with [record deltas](record-deltas.md) and polling primaries. Runs next to each other differ by 0.5 ms, and 1% of steal time adds 1 to 2 ms at the peak.
+
+- **A lane could miss every deadline.** If its timer ran after the group had ended, it waited for the next group's deadline, and so on. At 100,000 commits/s the lane's phase had a p99 of 1.2 ms
+  although a write's was 0.5; with 40 lanes it was 2.4. A late lane now stages at once, which gave 0.4. Staging all input at once took that phase to 0.09, but doubled the wait for the group and lengthened the write by 0.1 ms.
+- **Threads merged, saturated and split again**, since short rounds hide a load that is per byte. 800,000 commits/s had a p99 of 3.2 ms, no better than twice that rate. A merge that the busy shares
+  alone would not allow is now a trial, and each failure makes the next one wait eight times as long. That gave 1.9, together with cheaper changes of segment. Without any trials and with rounds of 200 µs it was 1.6,
+  but 100,000 commits/s took 4.8 cores instead of 3.9.
+- **A backlog counts as saturation**, because bounded receives keep the rounds short. With Zipf 1.0 the p99 was 2.9 before and 2.0 after, on different machines.
+- **Forwarders wake once per millisecond**, by their own timer, and so do the benchmark's standbys. With direct standbys at the peak that saved 0.8 of the host's 13.6 cores and 0.5 of the benchmark's,
+  and the replicas' p99 lag fell from 71 to 10 ms.
+
+| What did not help | Commits/s | p99 | Cores | The default next to it |
+|---|---|---|---|---|
+| All ten lanes poll | 1,600,000 | 3.1 | 13.0 | 3.1 on 11.6 |
+| 14 lanes | 1,600,000, direct | 7.3 | 13.4 | 4.6 on 12.8 |
+| 8 lanes | 1,600,000, direct | 2.0 / 4.4 / 26 | 12.2 to 12.5 | 6.1 / 5.4 / 5.8 on 13.1 to 13.4, with other steal times |
+| Forwarders yield after each block | 1,600,000 | 3.8 / 3.3 | 12.1 | 5.2 / 3.1 on 11.7, the first with 2% steal time |
+| Rounds of 600 µs, and of 1 ms | 100,000 | 2.9, 3.6 | 2.9, 2.8 | 1.4 on 4.0 |
+| One lane and one forwarder, and two lanes, before these changes | 100,000 | 4.6, 2.0 | 1.5, 2.8 | 2.4 on 4.8 |
+| 14 lanes | 400,000 over 400 streams | 5.2 | 13.8 | 4.9 on 11.4 |
+
+## More loops than threads
+
+A stream cannot leave its lane, so the alternative is fewer streams per lane. 8da20be8 caps the threads at ten, and lets a saturated thread pass a loop to the least busy one.
+
+| Loops on ten threads | 800,000 with Zipf 1.0: p50 | p99 | Cores | The median write |
+|---|---|---|---|---|
+| **10** | 0.94 | 1.82 | 8.6 | 0.37 |
+| 20 | 0.93 | 1.97 | 9.3 | 0.37 |
+| 40, one per stream | 1.05 | 2.16 | 9.8 | 0.44 |
+
+Each loop pads a batch of its own, and takes the sequencer's lock. And there was little to gain: the busiest stream has 280 MB/s, and its three neighbors add about 50. **The tail under skew came
+from the cost per byte and from the pool, not from the neighbors.** Two such streams on one lane would still saturate it. That was not measured, and only 40 loops would exclude it.
+
 ## Groups in flight
 
 A model without a network offered bytes at a constant rate, and wrote what had arrived. Each cell has the range of six runs of 0.7 s, as the p50

@@ -95,6 +95,8 @@ It also halves the bytes to encrypt and send, which pays for part of it. `Compre
 2. **Zero suppression and LZ4** above that, for all of the WAL. Keeping zstd for the first 32 MB/s would cost a core for 0.02 bytes per byte (computed).
 3. **Zero suppression alone** while compression has taken over half of the forwarder's wall time for long enough to delay WAL by 2 ms. It is an LZ4 block without matches, so it needs no further message type.
 
+[Record deltas](record-deltas.md) have since been added before the zero suppression, and move WAL of small records down one step.
+
 Compressor threads with `SCHED_IDLE` and a deadline were the alternative. They were not built, since the table above shows no gain from the priority.
 
 | Commits/s, in traced runs of 3 or 4 s | Commit p99, ms | Steal time, % | Replica lag p99, ms | Host's cores | Bytes per byte |
