@@ -46,11 +46,22 @@ The pages of 0.4.0's features brought docs/ to 45,800 words in 42 pages. The aim
 | Merge small pages | Done for four: the rejoin into the agent's page, the WAL archive into backups, tablespaces into the module's page, and the removal into the installation. Code and packaging name 31 of the others |
 | Move the byte layouts, the workload file's keys or the procedures for certificates and etcd | Rejected. They are the only description of a format or a repair |
 
-**The aim is missed:** docs/ has about 38,300 words in 38 pages, of which `performance.md` has 3,300. A new operator's path, which the README now lists apart from the
-reference and contributor pages, has about 6,800.
+**The aim is missed:** before the test below, docs/ had about 38,300 words in 38 pages, of which `performance.md` had 3,300. A new operator's path, which the README now lists apart from the
+reference and contributor pages, had about 6,800.
 
 One wrong guess: `tools/bench/workload.h` seemed to document the workload file, but its fields have other names than the keys. That section stayed.
 
 The check against the code found stale statements in pages that a change had not touched. `operations.md` said that `status --check` ignores orphaned log and pending restarts, and
 quoted a warning that no longer exists. `configuration.md` said that `walwitness-setup` sets no failure domain. The runbook and the page on failure domains
 ignored that an override keeps the object store's log.
+
+### A second new user
+
+Another model set up a cluster by hand from this manual, without `walwitness-setup`. It lost none of 117 writes in two switchovers, a failover, a renewal of
+the certificates and the replacement of a journal. It answered five of ten questions fully, and five in part.
+
+Its worst findings were omissions. The manual told users to reproduce the script's files without giving their contents, so the agents' health checks answered 503
+for lack of `PGUSER` and `PGDATABASE`. There was no procedure for an offline zone of replicas or for the replacement of a disk, and the renewal omitted PostgreSQL's reload.
+Those sections added about 800 words. The lines for a set-up by hand are copied from the script; the test was not repeated with them.
+
+It also saw a former primary stopped for less than the documented 2 s. The agent waits only if a health check has just found the server to be the primary, and the manual now says so.
