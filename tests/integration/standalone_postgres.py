@@ -135,5 +135,10 @@ class StandalonePostgres:
         for connection in self.connections:
             connection.close()
         log = self.log_path.read_text(errors="replace")
-        shutil.rmtree(self.directory)
+        wait_until(self.remove_directory, f"{self.directory} is removed")
         return log
+
+    def remove_directory(self):
+        """Can fail once, because an archive_command can outlive an immediate shutdown."""
+        shutil.rmtree(self.directory, ignore_errors=True)
+        return not self.directory.exists()
