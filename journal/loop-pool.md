@@ -75,7 +75,7 @@ These are single runs of 3 to 7 s with [record deltas](record-deltas.md) and pol
 
 - **A lane could miss every deadline.** If its timer ran after the group had ended, it waited for the next group's deadline, and so on. At 100,000 commits/s the lane's phase had a p99 of 1.2 ms
   although a write's was 0.5; with 40 lanes it was 2.4. A late lane now stages at once, which gave 0.4. Staging all input at once took that phase to 0.09, but doubled the wait for the group and lengthened the write by 0.1 ms.
-- **Threads merged, saturated and split again**, since short rounds hide a load that is per byte. 800,000 commits/s had a p99 of 3.2 ms, no better than twice that rate. A merge that the busy shares
+- **Threads merged, saturated and split again**, since short rounds hide a load that is per byte. We inferred that from the socket's phase, and did not trace it. 800,000 commits/s had a p99 of 3.2 ms, no better than twice that rate. A merge that the busy shares
   alone would not allow is now a trial, and each failure makes the next one wait eight times as long. That gave 1.9, together with cheaper changes of segment. Without any trials and with rounds of 200 µs it was 1.6,
   but 100,000 commits/s took 4.8 cores instead of 3.9.
 - **A backlog counts as saturation**, because bounded receives keep the rounds short. With Zipf 1.0 the p99 was 2.9 before and 2.0 after, on different machines.

@@ -14,9 +14,67 @@ three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 
 | Latency | A commit waits for half a write and then for its own, and a write must last long enough to carry what arrived meanwhile. Near the disk's bandwidth that grows without bound | From the row above |
 | CPU | 9 cores without compression, 14 with LZ4 before the write | `walwitness-bench probe`, or its forerunner: receive, decrypt, checksum, write, acknowledge, and encrypt for two replicas |
 
-## Against release 0.3.0
+## Release 0.4.0
 
-[Performance](../docs/performance.md#postgresql-over-tls) has 3ff25c7f in runs of 20 s, alternating with the stand-alone probe. The host carries 1,600,000 commits/s at a p99 of
+[Performance](../docs/performance.md#postgresql-over-tls) has 58ba3a78 in three runs of 20 s, with at most 0.1% steal time. The earlier column is from another machine, on which the probe had 3.6 to 5.5 ms.
+
+| Case | p99 on 3ff25c7f | Cores | p99 on 58ba3a78 | Cores | The probe |
+|---|---|---|---|---|---|
+| 1,600,000 | 11 to 16 | 15 | **1.8 to 2.0** | 11.5 | 2.2 to 4.6 on 9.0 cores |
+| 1,600,000, direct standbys | 203 to 1,560 | 14 | 4.0 to 4.7 | 13.0 | The same |
+| 800,000, Zipf 1.0 | 3.3 to 38 | 10.4 | **1.6 to 1.7** | 9.3 | 1.2 to 1.4 on 6.9 |
+| 400,000 over 400 streams | 7 to 10 | 12.6 | 3.6 to 4.8 | 11.1 | |
+| 100,000 (earlier: 067d25bb) | 2.2 to 2.4 | 5.5 | 1.2 to 1.3 | 4.6 | 1.1 on 3.5, in one run of 4 s |
+
+The changes are [record deltas](record-deltas.md), [the cipher](tls-records.md#the-cipher), [the pool's tail](loop-pool.md#the-tail-at-medium-loads) and cheaper changes of segment. **Two are in the
+benchmark**: its primaries now poll, as the probe's do, and its standbys wake once per millisecond. On loopback a sender pays about 10 µs for waking its receiver, which a log host does not
+pay for a peer on another machine. Their gain was not isolated, since the only pair of runs had 14 and 6% steal time.
+
+The peak in one traced run of 6 s, as the median, the p99, and the mean over the slowest 1% of commits:
+
+| Waiting on the primary | Socket | Lane | Wait for the group | Write | Wake-up of the lane | Acknowledgement | Total |
+|---|---|---|---|---|---|---|---|
+| 0.09 / 0.21 / 0.14 | 0.08 / 0.27 / 0.21 | 0.11 / 0.39 / 0.18 | 0.13 / 0.48 / **0.53** | 0.31 / 0.76 / **0.84** | 0.05 / 0.20 / 0.12 | 0.06 / 0.17 / 0.11 | 0.89 / 1.7 / 2.1 |
+
+Ten lanes worked for 84% of the time, ten forwarders for 28% and the writer for 31%, and none spent over 2% in the run queue. The slowest commits meet a slow write, which with the wait for it is 65% of their time.
+
+The host's cores at the peak, from profiles of 2 s with 14% steal time. They have the new cipher and the first deltas for standbys, but not the journal's:
+
+| Standbys | Threads | Cipher | The kernel's copies | Waking others | The rest of the kernel | WAL's checksums | Deltas and zero suppression | Our copies | Other | All |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Either | Lanes | 0.6 | 0.4 | 0.3 | 1.6 | 0.6 | 0.5 | 0.4 | 1.7 | 6.1 |
+| Compressed | Forwarders | 0.5 | 0.3 | 0.5 | 0.9 | | 1.0 | 0.7 | 0.7 | 4.6 |
+| Direct | Forwarders | 1.5 | 1.0 | 0.8 | 1.9 | | | | 0.5 | 5.7 |
+
+What stands in the way:
+
+- **Direct standbys.** 4.8 GB/s are encrypted, copied twice and decrypted on the one machine, and the median write then takes 0.53 ms instead of 0.34 (traced runs of 3 s). Standbys on
+  other machines would show how much of that is the host's own.
+- **WAL that compresses less.** The ledger's needs 1.5 GB/s of the disk instead of 0.9, and LZ4 for its standbys. Its p99 of 15 to 90 was not traced. pgbench's WAL had 8 to 125 ms at that write rate, with 6 to 14% steal time.
+- **400 streams.** Each commit is a message and an acknowledgement of its own, at 23 µs of a lane, and the lanes are 93% busy. About half of that is the kernel, and no function of ours has 2%. With 14 lanes the tail stayed.
+- **100,000 commits/s on 2 cores.** One lane needs 1.5 cores in all, at a p99 of 4.6 ms, and two need 2.8. The probe takes 3.5. We keep the latency.
+- **Native ledger records.** The benchmark spends 7.2 cores on LZ4 and is late itself. The host alone has 2.0 to 2.2 ms with as many bytes.
+- **60 primaries.** 2,170,000 of 2,400,000 commits/s were carried, with 28 of the 32 vCPUs busy. In a traced run the lanes were 80% busy and a write took 1.2 ms, so the machine and its disk are the next limit.
+
+## Commit 3ff25c7f against release 0.3.0
+
+These runs lasted 20 s, and alternated with the stand-alone probe.
+
+|Commits/s|p50|p99|Worst window|Cores|Memory (MB)|Steal (%)|Target|
+|---|---|---|---|---|---|---|---|
+|400,000|0.88/0.78/0.84|2.0/1.8/2.0|2.4/2.3/3.0|8.1/7.6/7.5|371|0.1/0/0||
+|800,000|1.06/0.94/1.05|2.9/2.4/2.8|3.7/3.6/4.0|11/10.8/11|720|0.1/0/0||
+|1,200,000|1.31/1.34/1.33|4.0/4.0/3.9|6.3/6.2/4.9|13.3/13.2/13.3|848|0.1/0/0||
+|1,600,000|2.5/2.0/1.3|16/11/12|23/29/28|15.1/14.8/14.9|748|0.9/0.2/0.1|4 ms: **missed**|
+|1,600,000, direct|2.9/2.2/9.8|654/203/1,560|663/247/1,577|14.1/14.0/12.7|1,108|0.4/0.1/8.2|4 ms, 13.8 cores: **missed**; 2 GiB: met|
+|1,600,000, direct, WAL of a ledger with UUID keys|6.4/2.1/1.2|562/7.0/17|562/18/47|13.8/13.7/14.0|673|0.9/0.1/0.1|4 ms: **missed**|
+|1,600,000 native ledger records|2.3/1.6/1.5|75/61/105|127/138/176|8.6/8.4/8.8|342|0.9/0/0|4 ms: **missed**|
+|1,600,000, probe; its replicas had not quite caught up at the end|1.4/1.3/1.1|5.5/4.1/3.6||9.2/9.3/9.1||0.3/0.1/0||
+|800,000, Zipf 1.0|1.1/1.0/1.0|38/3.3/21|47/7.2/28|10.9/10.4/10.4|609|0.2/0/0|2 ms: **missed**|
+|800,000, Zipf 1.0, probe|0.81/0.73/0.72|1.9/1.3/1.3||7.2/6.8/6.8||0.3/0/0||
+|400,000 over 400 streams; the first and third runs are **invalid**, with a replica lag of 266 and 357|1.9/1.8/1.7|10/8.4/7.0|21/33/15|12.8/12.6/12.6|1,607|0.2/0/0|2 ms: **missed**|
+
+The host carries 1,600,000 commits/s at a p99 of
 11 to 16 ms, three times the probe's, on 1.6 times its cores, which do not compress for standbys. 0.3.0 saturated near 400,000 [with its own benchmark](#release-030-one-log-host), and was not run in these rounds.
 The changes are in [TLS records](tls-records.md), [Threads that follow the load](loop-pool.md) and [The journal omits zero bytes](zero-suppression.md).
 
