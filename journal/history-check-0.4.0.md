@@ -1,6 +1,68 @@
 # History checks before 0.4.0
 
-Both checks are model-run, by models that wrote none of the code, with scripts that are not in the repository.
+All three checks are model-run, by models that wrote none of the code, with scripts that are not in the repository.
+
+## The check of 1617cd2b
+
+It aimed at the changes since f5d33214: the commit path and the journal's rotation, record deltas, the objects' codec, the override that keeps the store's log, a sealed owner's copy of the mirror's tail,
+deferred backfills, the switchover, `evacuate` and `attach`. **On 1617cd2b no check failed.** One fault was found and fixed before it.
+[The parallel flush](parallel-flush-campaign.md) has its own campaign, which also describes the power losses, the closed-loop clients and the archive's check. The other checks are those of the next section.
+
+### Runs on 1617cd2b
+
+Labs ran with `--tls` and two replicas per stream, on tmpfs or on ext4 over it, at a load average of 110 to 235.
+
+| Campaign | Database | Witnesses | Store | Faults | Acknowledged commits | Recorded reads |
+|---|---|---|---|---|---|---|
+| Crashes and power losses, with the parallel flush, an archive and a consumer | PostgreSQL 15 | 2 | None | 25 | 1,237,214 | 34,671 |
+| The same without agents and without a consumer | PostgreSQL 18 | 1 | None | 17 | 680,593 | 25,393 |
+| Power losses and switchovers, without the parallel flush | PostgreSQL 17 | 1 | None | 20 | 525,304 | 24,829 |
+| Power losses | `walkv` | 2 | None | 14 | 16,726 | 22,176 |
+| Two backlogs at once, with power losses and the parallel flush | PostgreSQL 16 | 2 | Directory | 8 | 40,638 | 7,374 |
+| Three backlogs at once, with power losses | `walkv` | 1 | Directory | 8 | 26,471 | |
+| The upgrade from 0.3.0, which adds a store, and then two backlogs | PostgreSQL 15 | 1 | MinIO | 4 | 59,030 | 10,831 |
+| Evacuations and domains | PostgreSQL 15 | 2 | Directory | 7 | 37,312 | |
+| Lost sites | PostgreSQL 15 | 1 | MinIO | 3 | 22,600 | |
+| An override with a damaged object | PostgreSQL 15 | 1 | Directory | 1 | 7,340 | |
+
+8.0 GiB of WAL were compared, and two archives recovered to the primary's rows.
+
+Before that, 51 runs on commits from f5d33214 to 7386958f had 370 faults and 3.7 million commits, and `postgres_campaign.py` had 32 faults with two witnesses and the parallel flush on eb07d002.
+These cases ran only there:
+
+| Commit | Cases |
+|---|---|
+| e14db9eb | The random offloading faults with two witnesses; an interrupted override |
+| d0be4d64 | Flipped bits and misplaced sectors in the journal |
+| eb07d002 | A power loss of a log host under up to 200 MiB/s, while it had the only copy of commits |
+| d8aceafd | The random offloading faults with one witness; a lagging archive; an etcd restore with a backlog; the upgrade of `walkv` with a store; the loss of a witness during a failover |
+| 7386958f | Store faults during an override; a backlog across timelines; old disks with two witnesses; standbys that fail during `evacuate`; a witness that is lost or moved during `attach` |
+
+Of the 8 runs that failed, one showed the fault below, three met the first two limits below, and four had errors in the scripts.
+
+### Fault and limits
+
+With one damaged object in a backlog, an override **dropped all stored log**, also the intact half before that object. d53ad590 fixed that, for PostgreSQL and `walkv`.
+
+- If the store fails for 10 s during an override, the log ends at the best replica, as documented. That gave up 3,242 stored commits in one run. `evacuate` exits with 0, and does not mention the store.
+- An offline `walkv` replica that last ran 0.3.0 keeps every stream from offloading, so its slot broke at the host cap. `status` gives the reason, but does not name the node.
+- A candidate that was cut off just after `evacuate` had checked it paused its stream for 10.3 s. The previous members then served.
+
+### Changed tests
+
+The diffs from f5d33214 to 79d3dd94 were read, not run. No limit, timeout or workload became looser, and no test file was deleted.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| 7386958f | After an override under Patroni, the test accepts either standby as the leader | **Looser.** Patroni's election can replace the node that the command promoted. The test was new since f5d33214 |
+| 253d43aa | The compression option may select `l` as well as `z` messages | Slightly looser: that test no longer shows which codec comes first |
+| 4d720fed | `FloorWaitsForAMirror` stops its load before the partition | Narrower in its load, and stricter in its assertions. It no longer checks the replica's records |
+| e9c9efa7 | After a domain's loss, a simulated stream may wait for its lost replica until the machines are replaced | An exemption for the layouts that this commit adds. Such streams must commit afterwards |
+| 1d2cadf2 | Two tests of exports promote without the store | An intended change: otherwise the override keeps that log |
+
+### Not covered
+
+Real disks, NFS, Amazon S3, Patroni, failover slots, a downgrade, more than five streams, and so the scheduler's limits and a saturated loop pool. The backlog and evacuation campaigns of `walkv` recorded writes only.
 
 ## The check of 067d25bb
 

@@ -38,7 +38,7 @@ They also refused a forwarded position above the flush, and invented acknowledge
 | The first two | Off | 6 | 15 to 18 | 95 | 3.1 million | 139,808 | 10.5 GiB |
 
 Each row has runs with one and two witnesses, with and without agents, and with an archive. With the option, the witness was verifiably ahead in 136 faults, and across a segment's end in 63.
-Postmasters logged 104 write-backs, and agents 50 completions. Consumers received 3.3 million rows. Three runs had a directory store; [the history check](history-check-0.4.0.md) has the runs with backlogs.
+Postmasters logged 104 write-backs, and agents 50 completions. Consumers received 3.3 million rows. Three runs had a directory store. [The history check](history-check-0.4.0.md) has the runs with backlogs, and 42 more faults with the option on 1617cd2b, where no check failed.
 
 ## Faults
 
