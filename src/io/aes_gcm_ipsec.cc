@@ -1,16 +1,13 @@
 #include "io/aes_gcm.h"
 
-// VAES makes the cipher at least twice as fast as OpenSSL 3.0. Intel's library uses it on a CPU
-// with AVX-512, and Avx2AesGcm on one without. See journal/tls-records.md.
+// Intel's library uses VAES, which makes it several times as fast as OpenSSL 3.0 on a CPU with
+// AVX-512. See journal/tls-records.md.
 #ifdef __x86_64__
 
 #include <intel-ipsec-mb.h>
 #include <openssl/crypto.h>
 
-#include <optional>
-
 #include "base/check.h"
-#include "io/aes_gcm_avx2.h"
 
 namespace walwitness {
 namespace {
@@ -36,13 +33,8 @@ const uint8_t* view_input(std::string_view data) {
 }  // namespace
 
 struct AesGcm::State {
-  ~State() {
-    OPENSSL_cleanse(&key, sizeof key);
-    OPENSSL_cleanse(&message, sizeof message);
-  }
+  ~State() { OPENSSL_cleanse(this, sizeof *this); }
 
-  /// Replaces the other members.
-  std::optional<Avx2AesGcm> avx2_cipher;
   alignas(64) gcm_key_data key;
   gcm_context_data message;
   aes_gcm_init_t start;
@@ -52,10 +44,6 @@ struct AesGcm::State {
 
 AesGcm::AesGcm(Direction direction, std::span<const uint8_t> key)
     : state_(std::make_unique<State>()) {
-  if (Avx2AesGcm::is_supported() && !__builtin_cpu_supports("avx512f")) {
-    state_->avx2_cipher.emplace(direction, key);
-    return;
-  }
   const IMB_MGR& library = get_library();
   const bool is_encrypting = direction == Direction::kEncrypt;
   if (key.size() == IMB_GCM_128_KEY_LEN) {
@@ -78,27 +66,18 @@ AesGcm::~AesGcm() = default;
 
 void AesGcm::start_message(std::span<const uint8_t, kNonceBytes> nonce,
                            std::string_view additional_data) {
-  if (state_->avx2_cipher) return state_->avx2_cipher->start_message(nonce, additional_data);
   state_->start(&state_->key, &state_->message, nonce.data(), view_input(additional_data),
                 additional_data.size());
 }
 
 char* AesGcm::transform_part(std::string_view input, char* output) {
-  if (state_->avx2_cipher) {
-    state_->avx2_cipher->transform_part(input, output);
-  } else {
-    state_->transform(&state_->key, &state_->message, reinterpret_cast<uint8_t*>(output),
-                      view_input(input), input.size());
-  }
+  state_->transform(&state_->key, &state_->message, reinterpret_cast<uint8_t*>(output),
+                    view_input(input), input.size());
   return output + input.size();
 }
 
 char* AesGcm::write_tag(char* output) {
-  if (state_->avx2_cipher) {
-    state_->avx2_cipher->write_tag(output);
-  } else {
-    state_->finish(&state_->key, &state_->message, reinterpret_cast<uint8_t*>(output), kTagBytes);
-  }
+  state_->finish(&state_->key, &state_->message, reinterpret_cast<uint8_t*>(output), kTagBytes);
   return output + kTagBytes;
 }
 
