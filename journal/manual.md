@@ -64,4 +64,7 @@ Its worst findings were omissions. The manual told users to reproduce the script
 for lack of `PGUSER` and `PGDATABASE`. There was no procedure for an offline zone of replicas or for the replacement of a disk, and the renewal omitted PostgreSQL's reload.
 Those sections added about 800 words. The lines for a set-up by hand are copied from the script; the test was not repeated with them.
 
+The page of 0.3.0 had named those two variables, and the first rewrite lost them. A comparison of the identifiers in both manuals then found two more
+such losses, which are restored: the settings `failover.*` and the witness's `term_exchange` statement.
+
 It also saw a former primary stopped for less than the documented 2 s. The agent waits only if a health check has just found the server to be the primary, and the manual now says so.
