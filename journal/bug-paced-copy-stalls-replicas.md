@@ -52,4 +52,4 @@ replica got nothing for 700 ms.
 3. A reader behind its floor got more reads of 64 KiB, each after a further 1 MiB of debt, which is 200 ms of this log. It now gets reads of 256 KiB first.
 
 Together, over 100 seeds, the median is 1,754 ms and the worst 2,044, of which 1,500 are the outage. The catch-up takes 3.4 s instead of 9.1, and the longest commit is
-unchanged at 23 to 54 ms. The three were not measured separately.
+unchanged at 23 to 54 ms. The three were not measured separately. After the later changes to the lanes, 200 seeds had at most 1,939.
