@@ -116,6 +116,33 @@ Later runs recorded each gap over 10 ms, each transfer to the disk and each stal
 The second and third are properties of one machine: PostgreSQL has a process per sender, and two hosts have two disks. While the owner is down, the p99 is 7 ms after a kill and 2 after a freeze. The probable cause is
 the benchmark's 4,000 connection attempts a second.
 
-**The fall to 451,000 commits/s did not recur** in seven kills. It cannot have been a backfill: a PostgreSQL witness resumes from its slot on the primary. A machine whose disk wrote new blocks at 220 to 670 MB/s
+**The fall to 451,000 commits/s did not recur** in ten kills. It cannot have been a backfill: a PostgreSQL witness resumes from its slot on the primary. A machine whose disk wrote new blocks at 220 to 670 MB/s
 showed the same picture, 302,000 commits/s and timeouts, from the first second and so before its fault. Two hosts then needed 1,230 MB/s, and 1,900 during the catch-up; with the deltas they need 770 and 1,470.
 That points to the disk, but the original run had no trace.
+
+After the fix, three kills of 20 s had gaps of 27, 31 and 46 ms, so the target is still missed. Those runs were not traced. Hosts and primaries on separate machines would show what remains of the product's own.
+
+## Superseded figures
+
+Runs of 20 s on 067d25bb, before the record deltas and the changes above. "Quiet" is the p99 of 10 further streams with 200 commits/s each.
+
+|Commits/s|p50|p99|Worst window|Quiet|Cores|Steal (%)|Target|
+|---|---|---|---|---|---|---|---|
+|100,000|0.76/0.83/0.8|2.2/2.3/2.4|2.7/2.6/3.0||5.5/5.6/5.5|0/0/0|2 cores: **missed**|
+|400,000|1.1/1.1/1.2|2.5/2.7/2.7|4.1/5.8/8.7|2.7/3.0/3.0|8.1/8.4/8.1|0/0/0.1||
+|400,000 beside two bulk loads of 608 MB/s in all|1.4/1.6/1.6|4.5/4.9/4.7|8.0/11/9.2|4.6/5.1/4.7|10.4/10.6/10.5|0.1/0.1/0.1|1.5x: **missed**, at 1.6x|
+|800,000|1.7/1.8/2.0|4.8/4.9/13|8.3/10/21|5.1/5.2/12|11.3/11.4/11.2|0.1/0.1/1.7||
+|800,000, direct|1.5/1.5/1.5|4.4/4.3/4.4|7.6/9.2/9.3|4.5/4.3/4.5|10.5/10.5/10.5|0.1/0.2/0.1||
+|800,000 in bursts|2.0/2.0/2.1|22/86/27|30/128/39|6.8/13/7.3|8.2/7.9/7.9|0.2/1.7/0.3|1.5x: met, at 1.4x|
+|3,200,000 offered; 1,649,000/1,662,000/1,481,000 acknowledged|∞|∞|∞|27/26/29|14.7/14.8/13.4|0.6/0.5/4.4|90% of 1,600,000: met; 1.5x: **missed**|
+
+In the overload, 53 to 59% of the acknowledgements came after the benchmark's timeout of 5 s, which counts as infinite latency. A quiet stream then waits for full groups of 5 MiB.
+
+With two witnesses on the one disk and 16 GiB each, at 600,000 commits/s, the owner fails for 2 s. No controller runs. The gap is the longest time in which any stream committed nothing.
+
+|The owner is|Gap|p50|p99|Cores of both|Steal (%)|Target|
+|---|---|---|---|---|---|---|
+|Killed and restarted|20/31/70|2.2/2.5/931|16/31/∞|13.4/13.6/8.0|2.9/2.5/1.7|Always 25: **missed**|
+|Frozen|28/25.3/24.7|1.5/1.8/2.3|20/23/23|13.8/13.5/12.8|0.5/3.3/6.4|Always 25: **missed**|
+
+In the third run with a kill, the hosts committed only 451,000/s, and 2.3 million commits timed out. The cause is not isolated.
