@@ -1,7 +1,7 @@
 # The fleet with PostgreSQL
 
 The first part measures release 0.3.0, and the [second](#after-the-redesign) the [redesigned control plane](control-plane.md). The
-[last](#the-second-run-of-400) has the current figures.
+[last](#the-third-run-of-400) has the current figures.
 
 ## Question
 
@@ -342,3 +342,84 @@ altogether, but [changes the rules](wal-compression.md#the-segments-prefix) for 
 
 Do 400 clusters now meet the targets for a log host's loss, for 40 primaries and for all 400, with one and with two witnesses, in three runs each? Do the second witnesses return in seconds? What do `attach` and `evacuate` take, and does the
 drill still lose nothing but the site's last commits? Steal time and the promotions' load on 20 database machines exist only on separate machines, so these are the 44 of the first run.
+
+### Setup
+
+The cluster took about 265 core-hours. A fault's time is the median stream's last commit, because a partition took up to 0.9 s to apply. No run is omitted.
+
+A preliminary run (eb07d002) had four machines whose CPU and steal time together exceeded 75% at 4,000 commits/s. Commits paused for up to 1 s there without any fault. Those four were replaced, which is a selection of machines.
+
+|Preliminary run|First commits, 50%/90%/all (s)|Why the last were last|
+|---|---|---|
+|Log host|1.9/2.5/3.6 and 2.0/4.8/5.2|One primaries' machine each: 71% busy with 23% steal, and 64% steal|
+|40 primaries|1.8/3.0/3.6 and 1.8/1.9/3.0|One standbys' machine with 32 to 35% steal|
+|400|3.3/5.5/11.9|That machine needed 4.7 s for its first 21 promotions, against 2.1 to 2.9 s elsewhere, and then got 13 more|
+|400, two witnesses|3.1/5.3/14.0|The controllers had just restarted, and 59 standbys had no finding yet. Their attempts spent 4 s in the full check|
+|400 switchovers|9.0/21.0/49.4; one failed|One machine, 87% busy|
+
+The third row led to a1ef9e8c: a machine's promotions count up to four times if its last failovers took longer than those of the stream's other candidate. In the fourth row, which had it, the slow machine got 23 of 80 instead of 34.
+The other changes were measured only together. The next set-up was discarded after its attach, which took 40 s, because one etcd member had not started from an inconsistent copy of its data.
+
+### Results
+
+Seconds until 50%/90%/all affected streams had finished each phase, on a1ef9e8c. The bounds are those of the first run: 1.4 s, 3.8 s for 400, and 5.3 s with the leader. The leader was in `home`, and in `west` with two witnesses.
+
+|Loss|Detection|Claim|Seal|Activate|First commit|Highest steal (%)|Target|
+|---|---|---|---|---|---|---|---|
+|Log host|1.2/1.2/1.3|1.3/1.4/1.4|1.5/1.8/1.9|1.6/2.1/2.5|1.7/2.5/2.9|48|3|
+|Same|1.3/1.3/1.3|1.4/1.4/1.5|1.6/1.7/1.8|1.7/1.9/2.1|1.8/2.2/2.5|57|3|
+|Same|1.3/1.3/1.3|1.4/1.5/1.5|1.6/1.7/1.7|1.7/1.8/1.9|1.8/1.9/2.0|63|3|
+|40 primaries|1.1/1.2/1.2|1.2/1.3/1.3|1.2/1.3/1.4|1.5/1.6/1.7|1.8/2.3/2.5|62|3|
+|Same|1.1/1.2/1.3|1.2/1.3/1.4|1.3/1.4/1.5|1.5/1.6/1.8|1.8/2.4/2.8|61|3|
+|Same|1.1/1.2/1.2|1.2/1.2/1.3|1.2/1.3/1.3|1.5/1.6/1.6|1.9/2.3/2.6|63|3|
+|Same, two witnesses|1.1/1.2/1.2|1.2/1.3/1.3|1.3/1.4/1.4|1.5/1.6/1.7|1.9/2.1/2.2|50|3|
+|Same|1.0/1.1/1.2|1.2/1.3/1.3|1.4/1.5/1.5|1.7/1.8/1.8|2.0/2.4/2.7|56|3|
+|Same|1.0/1.2/1.2|1.2/1.4/1.4|1.4/1.6/1.6|1.7/1.8/2.0|2.0/2.4/2.9|50|3|
+|400|1.2/3.0/3.9|1.4/3.2/5.3|1.5/3.5/5.4|1.8/3.9/5.7|2.8/4.8/7.2|58|8|
+|Same|1.2/3.7/7.3|1.6/5.7/11.6|1.6/6.1/12.0|2.0/7.3/12.9|3.3/8.0/**13.7**|47|8: missed|
+|Same|1.2/3.0/4.0|1.5/3.3/4.1|1.7/3.5/4.2|2.0/3.8/4.7|3.0/4.4/6.0|41|8|
+|Same, two witnesses|1.2/3.6/5.5|2.4/5.5/9.4|2.6/5.8/9.7|3.0/6.8/10.2|3.7/7.7/**10.9**|60|8: missed|
+|Same|2.4/9.1/15.7|3.2/10.1/18.5|3.5/11.0/19.1|3.8/12.0/19.5|4.1/9.5/**35.2**|62|8: missed|
+|400, and the leader frozen 2.2 s later|1.2/3.6/4.4|1.4/5.0/11.1|1.5/11.1/11.3|2.0/11.8/13.7|3.4/13.1/**15.2**|52|12: missed|
+|Log host, 40,000 commits/s offered|1.2/1.2/1.3|1.4/1.5/1.8|1.8/1.9/2.3|2.1/2.2/2.9|2.2/2.3/3.5|53||
+|400, at that load|1.4/9.0/13.8|4.6/11.0/19.1|8.2/11.5/19.4|9.7/12.6/19.9|10.3/13.2/over 16|47||
+|A failure domain: 160 primaries, and 130 other streams' witnesses|1.9/2.9/3.5|2.6/3.9/4.4|3.1/4.4/5.1|3.8/5.3/6.2|4.2/6.2/8.8|55||
+|The site, from the start of `evacuate`|3.9/6.0/8.0|4.1/6.2/8.1|4.7/6.8/9.0|4.9/7.1/9.5|6.1/8.1/**15.0**|47|10: missed|
+
+The primaries returned after 9 to 13 s, which is before the end of the slower runs. At the high load, the clients got 26,000 commits/s including both faults, and the standbys' disks were 76 to 80% busy. That load ended 16.5 s
+after the fault, before nine streams had committed again. Three losses of a log host with two witnesses caused one pause, of 0.51 s.
+
+|Until the last commit|Leader (cores; its loop)|Database machines: CPU (%)|Why the last were last|
+|---|---|---|---|
+|Log host|0.9 to 1.2; 0.4|39 to 45|Waiting: 1.3 s for the timeout. Then the seal and the copy on a primaries' machine with 35 to 50% steal|
+|40 primaries|0.6 to 1.0; 0.3 to 0.6|36 to 54|The promotion, on a machine with 42 to 62% steal or 74% CPU|
+|400 (6.0 and 7.2 s)|1.8; 0.6|57 to 69|The second wave, on a pair of machines that had 42% steal or were 75 to 80% busy|
+|400 (13.7 s)|2.4; 0.4|45 to 56|The leader's own machine had up to 60% steal, and its loop stalled for 0.7 s. Probes timed out, and six attempts then ran the full check for up to 4.5 s|
+|400, two witnesses (10.9 s)|2.1; 0.6|46 to 63|72 attempts ran the full check, for 2.5 s at the median. Nine standbys were still being rewound, which does not explain so many. The cause is not known|
+|400, two witnesses (35 s)|1.8; 0.6|46 to 63|83 ran it. One of the six remote log hosts had 62% steal and missed polls, and over 60 streams left it. The two streams that paused for over 19 s were not traced|
+|400, and the leader|1.5; 0.3|43 to 49|The successor's requests to etcd stalled, and it opened 300 to 650 connections/s. It lost its lease after 2.4 s, its marks took 6.4 s, and the third controller took over|
+|400 at the high load|2.1; 0.5|47 to 51|The leader lost its lease three times. Claims took up to 4.1 s and marks 4.9 s, although no control machine was saturated|
+|The site|||The survey took 3.9 s, and 90% then committed within 4.2 s. The last promotions took 5 s, on machines that were 70 to 77% busy|
+
+After the loss of 400 with two witnesses, half of the second witnesses were back after about 20 s and 90% after 31 s, against 42 s before; in the preliminary run, after 14 and 21 s. In the first of the two runs, every node was promotable after 83 s, and no addition
+was abandoned. In the second, 14 were, all but one while the witness counts were being lowered again. With one witness, every node was promotable after 50 to 67 s.
+
+Fifteen primaries were replaced without an injected fault, 35 to 65 s after the start of a loss of 400, while the former primaries were being rewound. The two machines that were examined had 20 to 57% steal.
+
+|Planned work|50%/90%/all (s)|Longest pause (s)|
+|---|---|---|
+|Attach, 100 at a time|34/54/59 (preliminary), 25/36/40 and 31/50/52; no try failed||
+|400 switchovers to `home`|9.2/12.5/19.7, 6.7/9.6/14.3, 7.2/10.0/13.4, 11.1/14.9/22.2, 7.9/11.3/17.3, 8.4/11.4/19.6 and 7.5/11.0/14.1|7.9, 3.0, 5.6, 4.7, 4.0, 12.0 and not measured|
+|The same, two witnesses|8.2/13.0/19.1|5.5|
+
+No switchover of these failed, and the logs of all but the last show no deposed successor. In each of those runs, 10 to 22 of the last 40 streams went to one machine, which had 21 to 51% steal. An evacuation from `home` was not measured.
+
+The drill: after the site's loss, 71 of 10,037,242 acknowledged inserts were missing, in 65 streams, all acknowledged within 0.15 s of the partition. A check before it reported only the rows that were hidden on purpose, on two clients; that of the third ended
+at a primary that showed as read-only, and the last check covers its rows. 66 former primaries rejoined by themselves, and 334 needed `--discard-lost-commits`, against 101 before. The site was cut off for only 27 s, so inserts that the clients' kernels
+still retransmitted may have reached them; `dropped-transactions` was not run. All 300 samples of 10 minutes without a fault showed 400 protected streams.
+
+### Limits, ranked
+
+1. **The leader's requests to etcd during 400 failovers.** In two of nine runs they stalled until it lost its lease. The cause was not traced; bursts of new connections accompany it.
+2. **The full check inside a failover,** when the witness has no matching finding. It takes 2 to 6 s on saturated machines, although it only orders the candidates.
+3. **The slowest machine,** in every other case, and the 3.9 s of `evacuate`'s survey.

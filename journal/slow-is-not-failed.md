@@ -56,7 +56,7 @@ Of 40 switchovers onto one saturated machine, 29 deposed their successor: a witn
 
 The controller knows the load, because it sees every term. A new primary gets F to answer, and each other stream that has just begun a term on its machine adds F/2 to every timeout of the set-up. That ends at
 15 F while another node on the machine answers, and otherwise at 3 F, so a machine that dies is still found in 4 s. Refused connections still need 0.5 s. Nine evacuations of 400 then deposed none.
-**Cost:** a single primary that freezes amid 30 new terms on its machine is replaced after 16 s. Scaling the timeout by earlier answers was rejected, because those are fast until the promotions pile up.
+**Cost:** a single primary that freezes amid 30 new terms on its machine was replaced after 16 s, until [only primaries in their set-up counted](postgresql-fleet.md#what-the-second-runs-logs-showed). Scaling the timeout by earlier answers was rejected, because those are fast until the promotions pile up.
 
 "Has not loaded synchronous_standby_names" was reported once half of a request's timeout had passed, even before one state had been read after the reload. It now
 needs ten answers without the new value. A slower node reports an incomplete synchronization, which is repeated.
