@@ -38,7 +38,7 @@ The best of 200 repetitions on one core with AVX-512, in ns per record, with cac
 At 2.4 GB/s and two replicas, that is 1.7 cores against 0.7. Other architectures than x86-64 use OpenSSL's cipher.
 
 Version 1.3 uses VAES only together with AVX-512. On AMD's Zen 3, which has no AVX-512, the cipher remained the largest cost of a log host: 29% of its CPU at 1,500,000 commits/s.
-We know of no library in Debian 12 with a 256-bit GCM, so `Avx2AesGcm` has 300 lines of intrinsics, and runs only on such CPUs. Delete it once the distribution's library has one. On Zen 3:
+We know of no library in Debian 12 with a 256-bit GCM, so commit 538a3c99 added `Avx2AesGcm`, 300 lines of intrinsics for such CPUs. On Zen 3:
 
 | ns per record | 39 B | 1,500 B | 16 KiB | 16 KiB with AES-256 |
 |---|---|---|---|---|
@@ -46,6 +46,26 @@ We know of no library in Debian 12 with a 256-bit GCM, so `Avx2AesGcm` has 300 l
 | **`Avx2AesGcm`** | 107 | 446 | 2,892 | 3,442 |
 
 An acknowledgement costs 36 ns more, of about 10 µs. The test compares both directions with OpenSSL at every size up to 1,100 bytes and a sample above, cut into random parts.
+
+### Why our own cipher was removed
+
+Commit 375523a1 reverts it. It had no cryptographic review, would get no security updates, and ran in no test with PostgreSQL, because a CPU with AVX-512 never selects it.
+**That costs the 2 ms at 1,600,000 commits/s on Zen 3.** The host saves only 0.4 cores with it, but the benchmark uses the same cipher, and the peak has no margin.
+
+Alternating runs of 20 s on two Zen 3 machines, with synthetic nodes. A cell has the p99 in ms and, in parentheses, the steal time in percent. Each machine first ran 10 s at the peak, with a p99 of 2.1 s.
+
+| Case | First machine | Second machine |
+|---|---|---|
+| 1,600,000, the library's cipher | 44 (7.8), 17 (4.1), 212 (10) | 29 (4.4), 30 (1.6), **7.5 (0)** |
+| 1,600,000, our cipher | 3.9 (0.9), 3,355 (32), 12 (6.6) | 5.7 (1.5), 4.4 (0.9), **1.9 (0)** |
+| The probe | 4.6 (0.3), 38 (26), 7.4 (4.8) | |
+| 1,600,000, direct, the library's cipher, as below | 53 (6.2), 3,758 (12), 27 (6.6) | |
+| 1,200,000 | 208 (12), 32 (20), 4.7 (4.7) | |
+| 800,000, direct | 10 (12), 22 (26), 3.2 (1.4) | 4.6 (4.7), 2.4 (0.4), 1.5 (0) |
+| 800,000, Zipf 1.0 | 5.1 (2.3), 73 (21), 2.6 (0.8) | |
+
+The library's cipher always ran first in a pair, and its runs mostly had more steal time, so the order may explain part of the difference. Not tried: a library that has a 256-bit GCM,
+and a CPU with AVX-512, on which the present library uses VAES.
 
 ## What did not help
 

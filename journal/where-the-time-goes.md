@@ -16,6 +16,8 @@ three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 
 
 ## Release 0.4.0
 
+**The figures of 58ba3a78 include a cipher that [was removed](tls-records.md#why-our-own-cipher-was-removed).** Without it, the peak's p99 was 7.5 ms in the only run without steal time.
+
 [Performance](../docs/performance.md#postgresql-over-tls) has 58ba3a78 in three runs of 20 s, with at most 0.1% steal time. The earlier column is from another machine, on which the probe had 3.6 to 5.5 ms.
 
 | Case | p99 on 3ff25c7f | Cores | p99 on 58ba3a78 | Cores | The probe |
