@@ -67,6 +67,24 @@ Two checks depend on chance, because any change of the product changes what a si
 - No seed up to 20,000 detected `fence_at_reconnect` on 067d25b. Seed 23,325 did, and one seed below 1,300 each with `--two-witnesses` and `--reuse-hosts`. It needs a scenario of its own.
 - `BackfillLoadTest.ReplicasCatchUpBeforeTheCapAfterAnOutageOfTheOwner` measured 2,924 ms against its limit of 2,800 on c511ebc, and has passed since cee75ec without a change that aimed at it. [Its cause](bug-paced-copy-stalls-replicas.md#the-floor-did-not-apply-to-backfilled-log) was found later.
 
+The first now has [a fault of its own](../tests/simulation/fault_catalog.cc), and about one seed in 200 detects it. The second was a pacing bug; its worst of 200 seeds now takes 1,939 ms.
+
+## CPU time by stage
+
+`clang-tidy` 22 skips the system headers. Three files took 4.5, 7.5 and 10.7 s, against 12, 18 and 24 s with version 19. The tests on PostgreSQL 18 and MinIO now run beside the sanitizers.
+
+All of CI passed in 30 minutes on 375523a1, with 24 workers, a warm compiler cache, and other work on the machine throughout. The CPU time omits the labs' daemons.
+
+| Stage | Minutes | CPU-minutes |
+|---|---|---|
+| Unit and integration tests | 13.7 | 97 |
+| Fault campaigns | 4.8 | 29 |
+| AddressSanitizer, then ThreadSanitizer | 8.8 and 2.1 | 48 and 4 |
+| Beside those: lint, mutants, PostgreSQL 18 | 11.9, 1.4 and 2.5 | 67, 10 and 9 |
+
+The first three rows run in turn, and an empty cache adds about 200 CPU-minutes of builds. 20 minutes would need about 48 workers, and the fault campaigns beside other labs.
+**The default stays 12 workers.** With 22 and 24, the two previous runs had failed: on a wrong message of `attach`, on a test that ignored Patroni's election, and on a file that appeared while a test removed a server's directory.
+
 ## Details that left the manual
 
 These passages describe 0.4.0 in the manual's former wording, and are not maintained.

@@ -156,3 +156,12 @@ average of up to 115.
 | e72df29 | 61e8e4a, the status queries | Stricter: lists of roles, databases and tablespaces moved from the exempt queries to the held ones |
 | e72df29 | 5e8046a, `test_copied_slot_follows_a_failover` | Also copies `pg_logical/snapshots`, as the documented recipe now does. The assertions are unchanged |
 | e72df29 | 773b9b9, the campaign waits for a new log host instead of a new term | As strict: the old host must be replaced, and commits and reads must resume |
+
+## Release 0.4.0
+
+| Review | Change | Judgement |
+|---|---|---|
+| 79d3dd94 | 7386958f, the Patroni evacuation | **Weaker.** It accepts either standby, because Patroni's election can replace the command's choice |
+| 79d3dd94 | 4d720fed, `FloorWaitsForAMirror` | It asserts more of the floor, but stops its load earlier and no longer checks the replica's records |
+| 79d3dd94 | 253d43aa, the compression option | It accepts either codec |
+| 79d3dd94 | e9c9efa7, the loss of a domain | It has an exemption for its new layouts |
