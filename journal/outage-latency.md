@@ -58,4 +58,23 @@ Cores by thread, before any change, and after the change of the codec. The secon
 
 - The first 4 s of an outage have 3.0 to 3.5 ms. The log since each standby's segment start is read from the device, and the journal grows into blocks that were never written.
 - A return has 2.4 to 4.3 ms. The forwarders and the synthetic standbys then run for milliseconds too, and do not yield.
-- A lane still creates its own worker threads on demand.
+- A lane still creates its own worker threads on demand. That may be why two of four later runs on 375523a1 still had 91 and 157 ms in the first window of the return; they were not traced.
+  Both were among the first runs of their machine. In all three long runs, a window of 3.2 to 4.5 ms also recurred every 10 s of the return, which is the interval at which objects are deleted.
+
+## The published figures before these changes
+
+`scripts/measure-offload.py --directory DIR --wal FILE --before 2 --after 66 --store-down-at 40` runs 40 streams with PostgreSQL's protocol and TLS at 400,000 commits/s (600 MB/s, Zipf 0.5).
+One of each stream's two standbys is offline for 43 GB, ten times the journal of 4 GiB, and the store is down for 1.5 s of that. The primaries and standbys are **synthetic**, and the store is a **directory on tmpfs**.
+They share one virtual machine with 32 vCPUs. Three runs alternated with a control of 20 s without an outage, at 0.2 to 0.3% steal time. A cell has the median and the range.
+
+| Figure | Control | Outage | Catch-up | Target |
+|---|---|---|---|---|
+| Failed commits, broken slots | 0 | 0 | 0 | Met, also with the store down |
+| Commit p99, ms | 2.4 to 3.0 | 5.2 (4.9 to 5.4) | 6.8 (6.4 to 7.3) | |
+| p99 of the worst 2 s, ms | 5.0 to 5.5 | 8.7 (7.4 to 8.7) | 13.6 (10.5 to 55.6) | 1.5 times the control's: **missed** |
+| Catch-up, MB/s | | | 1,248 (1,236 to 1,250) | Twice the write rate: met |
+
+A third control had 27% steal time, a p99 of 310 ms and a worst window of 436 ms. The journal was at most 42% full. The log host used 13 cores and 2.4 GB, against 8 cores and 0.4 GB in the control.
+
+In the simulator, a log host with 17 TB offloaded over 40 streams restarts within 1 s of simulated time. That test's process uses 230 MB, with a million keys of empty objects.
+No run has used separate machines, a distributed store, or a real backlog above 43 GB.

@@ -43,3 +43,27 @@ PostgreSQL's WAL, or 650,000 ledger records/s (computed; no long outage ran at i
 | Compress the backlog on the device | Would raise the rate about threefold for WAL, but belongs to the write path's format |
 | Move the backlog to an object store from memory | The remedy that keeps the ring small; see [object-store.md](object-store.md) |
 | Size a host by its device's sustained rate | In the manual now |
+
+## Figures of the native protocol, before 0.4.0
+
+Times are in milliseconds, and a cell lists every run.
+
+One replica of each affected stream is offline, and the other stays current. For 0.1.0, the worst window
+pools the streams, which understates it.
+
+|Case|Worst window|Catch-up (MB/s)|Bytes written per byte|Broken slots|Fill at first break|0.1.0|Steal (%)|Commit|Target|
+|---|---|---|---|---|---|---|---|---|---|
+|An outage fills the host; 400,000/s, Zipf 1.0|2,181/323/1,812/7.47/6.42/34.6/7.73/4.72/12.2||1.05/1.06/1.06/1.07/1.06/1.05/1.06/1.07/1.07|27/27/27/27/27/27/28/27/27|0.84/0.84/0.84/0.84/0.84/0.65/0.84/0.84/0.84|∞/∞/∞|0.8/0/0/0.1/1.7/10.7/2.4/0.1/0.1|7bb0925|2 ms: **missed**; 1.1 bytes: met|
+|A fifth of the streams lag; 600,000/s|4.79/4.26/4.79||1.06/1.06/1.06|8/8/8|0.85/0.86/0.86|4,563/∞/4,966|0.1/0/0|7bb0925|2 ms: **missed**; 1.1 bytes: met|
+|A region returns; 600,000/s, Zipf 1.0 (runs: 3 with failed commits)|∞/∞/∞|42.9/483/78.8|1.02/1.04/1.04|1/0/1|0.85/0.85||0/0/0|7bb0925|5 ms: **missed**|
+|A region returns; 400,000/s, Zipf 1.0|5.31/4.59/4|723/717/728|1.06/1.06/1.06|0/0/0|||0/0.1/0|7bb0925|5 ms: **missed**|
+|A region returns; 400,000/s|106/4.65/2.72|781/851/951|1.05/1.06/1.06|0/0/0|||0.1/0/0|7bb0925|2.5 ms: **missed**; 1,200 MB/s: **missed**|
+|The same with ledger records|6.75/3.87/5.11|721/687/970|1.08/1.08/1.08|0/0/0|||0.2/0.7/0.2|7bb0925|2 ms: **missed**|
+|2 GB behind on a quiet host|2.49/2.52/2.72|1,310/1,451/1,406|2.67/2.67/2.67|0/0/0||1.23/1.29/1.11|0/0/0|7bb0925|500 MB/s: met|
+|40 GB behind; 380,000/s||54/55/59|1.05/1.05/1.05||||0.9/0.2/0|676e3fe||
+
+**A device must sustain the log on never-written blocks**, because a backlog reuses no segment. In the outage, all three runs on one
+machine had a window of 0.3 to 2.2 s, probably for that reason, and none of six on another. A region's return at 600,000/s writes 900 MB/s of new blocks, and commits fail
+(∞) once this disk slows down, as it also does for `fio`. [The journal](segment-lifetimes.md#stalls) has the traces.
+
+On a full host, all six runs of 0.1.0 were invalid. On the quiet host, it caught up at 68 to 70 MB/s.
