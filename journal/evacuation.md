@@ -115,3 +115,7 @@ From the start of the command to its end, with default flags and 30 ms between z
 | A lab of 24 idle PostgreSQL clusters with TLS and agents, on tmpfs. The command's own links have no delay | 1.8 s | 4.5 s |
 
 The simulator charges the round trips and CPU time of logins and queries, and draws 0.1 to 0.2 s for each promotion. Each figure without a range is one run.
+
+## Fewer full checks during many claims
+
+Commit 6dedb8cc, which the next one reverts, runs 4 full checks instead of 32 while at least 16 streams have fresh claims. The simulator showed no difference, and it has not run on a real fleet.
