@@ -29,3 +29,14 @@ one that is reached, and now uses the end of a record.
 
 **Cost.** With two witnesses, each PostgreSQL commit reads the state of `max_wal_senders` WAL senders. It waits for a standby before its record instead of
 after it, so a cancel aborts it. One that has locked a system catalog fails after 500 ms, since it could block the witness's login.
+
+## The reverse: an idle mirror learned of the first active slot a second late
+
+**Found by** CI, once. On a faster machine the same test then failed in 18 of 48 runs.
+
+**How it showed.** The owner and the controllers were killed within a second of the first replica's connection, and the mirror acknowledged nothing.
+
+**Cause.** A mirror polls an idle stream's slots once a second instead of every 150 ms. Its copy still had no active slot.
+
+**Fix.** A copy without an active slot never counts as idle. The unchanged test then passed 32 of 32 runs. The remaining 150 ms would need a push from
+the owner, which is a change of the protocol, so two tests now also wait for the mirror's metric. `MirrorTest.CopiesTheFirstActiveSlotOfAnIdleStreamPromptly` fails without the fix.

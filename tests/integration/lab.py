@@ -281,6 +281,14 @@ class Lab:
 
         return self.wait_for_stream(f"{count} witnesses are counted", is_expected, stream)
 
+    def wait_until_unthrottled(self, *hosts, stream=STREAM):
+        """A mirror acknowledges commits only once it has copied an active slot from the owner."""
+        series = f'walwitness_stream_throttled{{stream="{stream}"}}'
+        wait_until(
+            lambda: all(self.read_metrics(host).get(series) == 0 for host in hosts),
+            f"{hosts} acknowledge commits",
+        )
+
     def wait_for_replica_state(self, name, state):
         self.wait_for_stream(
             f"{name} is {state}",

@@ -9,6 +9,7 @@ from lab import CONTROLLERS, HOME_NODE, PROGRAM_DIRECTORY, STREAM, list_witnesse
 def test_export_of_lagging_witness_does_not_look_complete(start_lab, tmp_path):
     lab = start_lab("--witnesses=2")
     owner, mirror = list_witnesses(lab.wait_for_witnesses(2))
+    lab.wait_until_unthrottled(mirror)
     lab.kill_nodes(*CONTROLLERS, owner)
     assert lab.create_client(HOME_NODE).set("key", "acknowledged")
     commit_lsn = lab.get_info(HOME_NODE)["applied_lsn"]

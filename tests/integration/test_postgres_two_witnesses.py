@@ -59,6 +59,7 @@ def test_dead_witness_keeps_bounded_wal_without_controllers(start_postgres, dead
     lab.run_walwitness("stream", "delete", STREAM)
     attach_stream(lab, f"--log-host={LOG_HOST}", "--primary-retention=4MiB")
     lab.wait_for_witnesses(2)
+    lab.wait_until_unthrottled(LOG_HOST, SPARE_HOST)
     statement = "SELECT max(pg_current_wal_lsn() - restart_lsn) < 8e6 FROM pg_replication_slots"
     with lab.pause_nodes(*CONTROLLERS):
         lab.kill_nodes(dead_host)

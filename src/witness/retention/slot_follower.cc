@@ -79,7 +79,9 @@ void SlotFollower::copy_table(GetSlotTableResponse table) {
   metadata.has_final_slots |= metadata.configuration.witness.state == WitnessState::kLeaving &&
                               table.revision >= metadata.configuration.revision;
   must_save |= encode_copy() != previous_copy;
-  is_settled_ = !must_save && !has_advanced && table.revision == metadata.configuration.revision;
+  // A copy without an active slot withholds acknowledgements, so it must not be outdated for long.
+  is_settled_ = !must_save && !has_advanced && table.revision == metadata.configuration.revision &&
+                (slot_table.slots.empty() || has_active_slot(slot_table.slots));
   if (must_save) {
     context_.store.save(lifetime_.guard([this, revision = table.revision](const Status& status) {
       if (status) durable_revision_ = revision;

@@ -38,7 +38,7 @@ class SlotFollower {
   TimePoint answer_time_;
   /// commit_lsn at request_time_.
   Lsn request_lsn_;
-  /// The last answer changed nothing.
+  /// The last answer changed nothing, and the copy lets this witness acknowledge commits.
   bool is_settled_ = false;
   std::vector<std::string> connected_replicas_;
   Lsn owner_commit_lsn_;

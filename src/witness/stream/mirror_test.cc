@@ -191,6 +191,21 @@ TEST_F(MirrorTest, WithholdsAcknowledgementsWhileNoReplicaIsActive) {
   EXPECT_EQ(mirror_writer_->progress.cap_lsn, Lsn{});
 }
 
+TEST_F(MirrorTest, CopiesTheFirstActiveSlotOfAnIdleStreamPromptly) {
+  add_mirror();
+  for (const char* replica : {"near", "far"}) get_value(begin_resync(stream_, owner_, replica));
+  for (int poll_phase = 0; poll_phase < 10; ++poll_phase) {
+    world_.run_for(2s + poll_phase * 100ms);
+    ASSERT_EQ(get_slot(stream_, mirror_, "near").slot.state, SlotState::kResyncing);
+    auto reader = open_reader(stream_, "near", stream_.get_end_lsn());
+    poll_until([&] { return get_slot(stream_, owner_, "near").slot.state == SlotState::kActive; });
+    world_.run_for(300ms);
+    ASSERT_EQ(get_slot(stream_, mirror_, "near").slot.state, SlotState::kActive);
+    reader.reset();
+    get_value(begin_resync(stream_, owner_, "near"));
+  }
+}
+
 TEST_F(MirrorTest, StopsAtCapWithoutBreakingSlotsWhileOwnerIsDown) {
   add_mirror();
   owner_.process->crash();
