@@ -12,14 +12,20 @@ from fixture_archive import (
     ALL_KEYS,
     FIXTURE_DIRECTORY,
     LAB_FLAGS,
+    OFFLOAD_FIXTURE_DIRECTORY,
+    OFFLOAD_LOG_HOSTS,
     POSTGRES_FIXTURE_DIRECTORY,
     POSTGRES_LAB_FLAGS,
     POSTGRES_LOG_HOST,
     SAVED_NODES,
     call_etcd,
+    get_offload_lab_flags,
+    hash_orphaned_log,
+    hash_served_range,
+    read_events,
     read_served_log,
 )
-from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, WEST_NODE, run_program, wait_until
+from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, LOG_HOST, WEST_NODE, run_program, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from workload import read_contents
 
@@ -70,8 +76,8 @@ def stop_servers(lab):
 
 def test_this_version_has_a_fixture():
     version = run_program("walwitness", "--version").split()[-1]
-    assert (FIXTURE_DIRECTORY / f"{version}.tar.xz").is_file()
-    assert (POSTGRES_FIXTURE_DIRECTORY / f"{version}.tar.xz").is_file()
+    for directory in (FIXTURE_DIRECTORY, POSTGRES_FIXTURE_DIRECTORY, OFFLOAD_FIXTURE_DIRECTORY):
+        assert (directory / f"{version}.tar.xz").is_file()
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in FIXTURE_DIRECTORY.glob("*.tar.xz")))
@@ -118,3 +124,36 @@ def test_log_host_serves_saved_postgres_log(start_lab, tmp_path, name):
     entry = lab.get_stream()
     assert (entry["term"], entry["primary"]) == (2, EAST_NODE)
     assert {replica["name"] for replica in entry["replicas"]} == {HOME_NODE, WEST_NODE}
+
+
+@pytest.mark.parametrize(
+    "name", sorted(path.name for path in OFFLOAD_FIXTURE_DIRECTORY.glob("*.tar.xz"))
+)
+def test_offloaded_log_orphaned_log_and_events_are_read(start_lab, tmp_path, name):
+    shutil.unpack_archive(OFFLOAD_FIXTURE_DIRECTORY / name, tmp_path)
+    manifest = json.loads((tmp_path / "manifest.json").read_text())
+    expected = manifest["values"]
+    assert hash_orphaned_log(tmp_path / LOG_HOST, tmp_path / "export") == expected["orphaned_log"]
+    store_directory = tmp_path / "lab-store"
+    store_directory.mkdir()
+    lab = start_lab(*get_offload_lab_flags(store_directory), lab_type=PostgresLab)
+    stop_servers(lab)
+    restore_registry(lab, manifest)
+    assert read_events(lab)[: len(expected["events"])] == expected["events"]
+    shutil.rmtree(store_directory)
+    shutil.move(tmp_path / "store", store_directory)
+    for node in OFFLOAD_LOG_HOSTS:
+        run_program("walwitness", "journal", "verify", tmp_path / node)
+        shutil.move(tmp_path / node, lab.get_data_directory(node))
+    lab.start_nodes(*(name for name, node in lab.nodes.items() if node["kind"] == "witness"))
+
+    served_digest = retry_sql(
+        lambda: hash_served_range(lab, *expected["served_range"]), "the log host serves the log"
+    )
+    assert served_digest == expected["served_sha256"]
+    entry = lab.wait_for_stream(
+        "both log hosts report", lambda entry: entry["orphaned_bytes"] and entry["is_known"]
+    )
+    for field in ("orphaned_bytes", "flush_lsn"):
+        assert entry[field] == expected[field]
+    assert entry["has_parallel_flush"]
