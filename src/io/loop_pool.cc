@@ -36,6 +36,7 @@ constexpr int kTrialBackoffFactor = 8;
 constexpr Duration kMaxTrialInterval = std::chrono::minutes(1);
 /// Polling lowers the latency of a light load. With more threads it only took more cores.
 constexpr size_t kMaxPollingThreadCount = 4;
+constexpr Duration kFailedPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -136,11 +137,7 @@ class LoopPool::Worker final : public Waker {
       is_sleeping_ = false;
       if (is_polling && deadline > now && !has_run_loop_) std::this_thread::yield();
     }
-    // SIGCONT interrupts the wait. What arrived during the stop must precede the expired timers.
-    while (::ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr) < 0) {
-      CHECK(errno == EINTR, "ppoll failed: {}", describe_errno());
-      timeout = {};
-    }
+    poll_descriptors(timeout);
     is_sleeping_ = needs_signal_ = false;
     if (pool_.wake_interval_ > Duration::zero() && may_sleep && deadline > now) {
       wake_time_ = Clock::now();
@@ -152,6 +149,21 @@ class LoopPool::Worker final : public Waker {
     }
     for (const std::unique_ptr<Worker>& worker : pool_.workers_) {
       if (worker->needs_signal_ && worker->needs_signal_.exchange(false)) worker->send_signal();
+    }
+  }
+
+  void poll_descriptors(timespec timeout) {
+    while (::ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr) < 0) {
+      if (errno == EINVAL || errno == ENOMEM) {
+        // RLIMIT_NOFILE was lowered below the descriptor count, or the kernel lacks memory for
+        // them. The loops' own reads do not block, so each one can look for its input.
+        std::this_thread::sleep_for(kFailedPollInterval);
+        for (pollfd& descriptor : descriptors_) descriptor.revents = POLLIN;
+        return;
+      }
+      // SIGCONT interrupts the wait. What arrived during the stop must precede the expired timers.
+      CHECK(errno == EINTR, "ppoll failed: {}", describe_errno());
+      timeout = {};
     }
   }
 

@@ -1,5 +1,7 @@
 #include "io/loop_pool.h"
 
+#include <sys/resource.h>
+
 #include <future>
 
 #include "io/connection_testing.h"
@@ -155,6 +157,19 @@ TEST_F(LoopPoolSocketTest, ConnectionDeliversEveryByteWhileLoopsChangeThreads) {
     send_text(text);
   }));
   EXPECT_TRUE(wait_until([&] { return get_received_text() == expected_text; }));
+}
+
+TEST_F(LoopPoolSocketTest, ConnectionDeliversBytesWhileTheDescriptorLimitIsZero) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer needs free descriptors for its type checks";
+#endif
+  rlimit original{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original), 0);
+  const rlimit exhausted{0, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  send_text("b");
+  EXPECT_TRUE(wait_until([&] { return get_received_text() == "ab"; }));
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &original), 0);
 }
 
 TEST_F(LoopPoolTest, TimersOfEveryLoopWakeTheirThread) {
