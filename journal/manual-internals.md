@@ -262,3 +262,72 @@ For a large backlog, create a site with one stream and a group `store@home=...` 
 After the catch-up and `collect`, `backlog_report.py --result-directory RESULTS START_TIME END_TIME` prints its rates, and compares the checksum of every WAL segment with the primary's.
 
 `walwitness-simulator --fleet 400` runs the same cases on a model of PostgreSQL whose logins and queries cost CPU time and round trips.
+
+## Removed before the release of 0.4.0
+
+These passages are in the manual's former wording, and are not maintained.
+
+### From client-library.md
+
+A node refuses the directory of another stream, and on an old copy of its own it catches up before it serves. It fetches
+unreadable log from another member. Without a usable checkpoint, it replays the log if that starts at 0, and otherwise
+resyncs.
+
+### From postgresql-agent.md
+
+A failed repair is repeated after 1 s to 5 minutes, and `walwitness status` shows the step or the error, in JSON as
+`agent_progress`. The restart with the module waits while it could cost the stream its protection, while failover is
+paused, and while the server has another pending setting or would not start again. The agent's log has the reason. The
+last repair needs automatic failover and every witness, and starts after 8 s or more.
+
+### From postgresql-clients.md
+
+These need no further round trip:
+
+- Statements after the first snapshot of a `REPEATABLE READ` or `SERIALIZABLE` transaction.
+- Further statements of one protocol message, and the reads of one pipeline, for up to 8 kB of replies.
+
+`COPY FROM STDIN` takes another for its end, its error and each notice. A session
+
+The statement must use only sequences and ordinary tables, and call no user-defined function. The tables that it changes
+may have no triggers except those of foreign keys. It can still take the round trip if it fails, raises a notice or
+finds no row, if the replies exceed 8 kB, and on a server that has been idle. If the confirmation fails in a pipeline,
+the first buffered statement gets the error.
+
+### From postgresql-module.md
+
+**A transaction ID that is assigned twice.** A new primary skips 8,192 IDs. So that this suffices, a write waits once
+  4,096 IDs are unconfirmed.
+
+To load the module by hand, set `walwitness.enforce = detached` until `attach`; otherwise it refuses statements. Try
+`LOAD 'walwitness'` first, because a preload entry that cannot be loaded rejects every connection. `LOAD` and `attach`
+fail if the server's lock table has overflowed since its start. Restart the server then.
+
+A node that has restarted with the module stops before it replays such a change. Mount the volume, and start
+the server.
+
+Before that restart, a standby with a tablespace is not promotable, and a failover takes it only if no standby is. If a
+node has replayed such a change, it needs a rejoin, and as a primary it refuses statements
+with error 58030 until it is replaced.
+
+### From retention.md
+
+A new witness starts with the log that the most advanced replica needs, so that commits resume quickly. It then
+*backfills* older log from former witnesses and database nodes, and it repairs damaged log in the same way. A replica
+waits at a missing range. Its slot breaks if every source lacks the log, or if the backfill makes no progress for
+`--backfill-timeout`.
+
+If the primary's log is damaged and the former witness does not answer, commits wait for that witness or for
+`resync --force`.
+
+A former witness keeps its log until its successor has copied it, and then for `--retired-grace-period`. It deletes the
+log earlier if its disk is over 3/4 full.
+
+### From status.md
+
+To decide whether a replica is promotable, the leading controller tries every login and disk write that a promotion
+needs. It repeats this full check before a planned change, and every 5 s for `walkv`. For PostgreSQL it does so every 60
+to 120 s and after a restart or reload, and in between inspects each standby every 4 s over an open connection.
+
+Most problems therefore show within 10 s, or 30 s with hundreds of standbys. An expired certificate or a new firewall
+rule can take 2 minutes.

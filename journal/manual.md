@@ -68,3 +68,42 @@ The page of 0.3.0 had named those two variables, and the first rewrite lost them
 such losses, which are restored: the settings `failover.*` and the witness's `term_exchange` statement.
 
 It also saw a former primary stopped for less than the documented 2 s. The agent waits only if a health check has just found the server to be the primary, and the manual now says so.
+
+## A third new user (model-run)
+
+A model that had not written the manual read only README.md and docs/ at 4469226c. It set up three etcd members, controllers and log hosts, and three
+PostgreSQL 15 nodes with agents, by hand on loopback addresses. It used mutual TLS, and neither systemd nor load. A mount namespace per node gave the keys one path.
+
+| Step | Result |
+|---|---|
+| Certificate logins by hand, `attach`, a failover, the agent's rejoin, a switchover | Worked, with the test table intact |
+| Renewal by hand, the `openssl s_client` check, the variables for `etcdctl` | Worked. `s_client` printed eight lines of diagnostics, one of them `verify error` |
+| Downgrade to 0.3.0, including the PostgreSQL step, then a switchover, a failover and the upgrade back | Worked, with every row on every node |
+| `rejoin --base-backup`, adding and removing a standby, commits without a witness and the return from them, a detach | Worked. Adding a standby had no steps for a set-up by hand |
+| The by-hand page, followed by the guide's `attach` command | **Failed.** The example files have the zones `zone-machineN` and the command has `zone-a`, so no log host was in the primary's zone. `attach` warned of it |
+| Certificates from a CA made with `openssl` | **Failed** with `O=` in the subject, because `pg_ident.conf` matches the whole subject. Worked without it |
+| "Change the CA", with new keys | **Failed.** The steps had no `access grant`, and that command skips the caller's own identity with exit status 0. The operator was locked out of etcd |
+
+The new procedure for the CA keeps the keys. It was run twice by hand and once with `walwitness-setup` on the machines of `tests/integration/machines.py`, with
+a switchover after each step.
+
+The ten questions were written before the reading:
+
+| Question | Answered |
+|---|---|
+| Which failures can lose an acknowledged commit? | Fully |
+| How long does a failover take, and what happens to a commit in flight? | Fully |
+| What happens while the witness, a standby or etcd is down? | Fully |
+| Can there be two primaries, or stale reads? | Fully |
+| How do applications find the primary? | Fully |
+| How do I patch, reboot and upgrade? | Fully |
+| How large must the journal be, and what happens when it fills? | Partly, and **wrongly**. The manual called the usable space "a little less" than `capacity`, but 512 MiB gave 371. It is 72 to 80%, so the rule undersized a disk by a quarter. The only example needed 17 TB |
+| What do I alert on? | Partly. What the alerts omit was spread over four pages, and no page mentioned their severities |
+| Is data encrypted, and how do I rotate keys? | Partly; see the CA above |
+| How do I bypass the product in an emergency, and how do backups work? | Partly. The bypass was on the module's page, and the runbook did not lead to it |
+
+Used before their definitions were "attach", "node", "identity", "active", a journal's "segment" and "compaction", and the runbook's "host cap" and "marker". "Slot" read as
+PostgreSQL's replication slot. The README uses "stream" and "witness" before it links to the concepts. Each finding in docs/ is fixed.
+
+**The manual did not get shorter.** Removing internals saved about as many words as the corrections added. A comparison of all pairs of sentences found few
+repetitions, mostly the runbook's "start it" and definitions that a reference table repeats. A quarter of the words are in pages for contributors, which the README lists apart.
