@@ -90,6 +90,8 @@ void Server::crash_backend() {
   for (Session& session : sessions) session.close();
   flush_timer_->cancel();
   unflushed_records_.clear();
+  // The server recreates its shared memory, so no lost record shows in the padding of a later one.
+  buffers = {};
   waiting_commits_.clear();
   confirmation_ = {};
   write_sent_records();
