@@ -331,3 +331,40 @@ to 120 s and after a restart or reload, and in between inspects each standby eve
 
 Most problems therefore show within 10 s, or 30 s with hundreds of standbys. An expired certificate or a new firewall
 rule can take 2 minutes.
+
+### From postgresql-protocol.md
+
+A controller performs the steps of a reconfiguration through SQL:
+
+1. It seals a reachable primary by setting the new term's name in `synchronous_standby_names`.
+2. It waits until the chosen standby has replayed the whole log. For that it resumes a paused replay, and ends
+   transactions that block the replay. If no witness answers, the standby fetches the end of the log from the former
+   primary.
+3. It creates the new term's slot, promotes the standby and repoints the others.
+
+A node refuses each change if it knows a higher term. To get access, a controller ends sessions that hold advisory lock
+8602275989016047219, and the newest replication clients if fewer than two WAL senders are free. It stops any node whose
+history has left the stream's. A promotion has failed after 4 s without activity, also if one run of `restore_command`
+takes that long.
+
+### From client-library.md, on resync
+
+The replica fetches a snapshot from another replica, or else from the primary, while the witness keeps the log that
+follows it.
+
+The replica's old state can be the database's last copy, so it stays until the snapshot is complete, and can be promoted
+until then.
+
+### From patroni.md
+
+A controller intervenes in three cases. While Patroni is paused, it writes no request.
+
+- If a hook fails and no member takes the leader key, it names each usable node in turn in Patroni's failover key.
+- If a former primary still runs, it stops that server, and Patroni rewinds it.
+- If a former primary takes the leader key, it requests a switchover to the stream's primary. With Patroni 3.0.2, that
+  costs a restart of the real primary.
+
+### From postgresql-logical.md
+
+- `pg_basebackup` with its default `application_name` gets all WAL, because commits may need the standby that it
+  creates.

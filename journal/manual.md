@@ -105,5 +105,5 @@ The ten questions were written before the reading:
 Used before their definitions were "attach", "node", "identity", "active", a journal's "segment" and "compaction", and the runbook's "host cap" and "marker". "Slot" read as
 PostgreSQL's replication slot. The README uses "stream" and "witness" before it links to the concepts. Each finding in docs/ is fixed.
 
-**The manual did not get shorter.** Removing internals saved about as many words as the corrections added. A comparison of all pairs of sentences found few
+**The manual got only 1% shorter,** from 39,900 to 39,500 words, because the corrections added most of what removing internals saved. A comparison of all pairs of sentences found few
 repetitions, mostly the runbook's "start it" and definitions that a reference table repeats. A quarter of the words are in pages for contributors, which the README lists apart.
