@@ -14,7 +14,7 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-constexpr Duration kReviewInterval = std::chrono::seconds(2);
+constexpr Duration kCheckInterval = std::chrono::seconds(2);
 constexpr Duration kRescanDelay = std::chrono::seconds(8);
 constexpr Duration kWitnessTimeout = std::chrono::seconds(1);
 
@@ -38,15 +38,15 @@ LogReporter::LogReporter(ClusterClient& client, DataDirectory directory, std::st
       witnesses_(client.get_loop(), {}) {}
 
 void LogReporter::update_log_report(const Configuration& active) {
-  if (!find_member(active.replicas, node_) || client_.get_loop().get_time() < next_review_time_) {
+  if (!find_member(active.replicas, node_) || client_.get_loop().get_time() < next_check_time_) {
     return;
   }
   const Result<LogReport> report = query_witnesses(active);
-  next_review_time_ = client_.get_loop().get_time() + kReviewInterval;
+  next_check_time_ = client_.get_loop().get_time() + kCheckInterval;
   if (!report || *report == published_report_) return;
   const Result<bool> has_later_log = has_log_after(active, report->end_lsn);
   if (has_later_log.value_or(true)) {
-    next_review_time_ += kRescanDelay;
+    next_check_time_ += kRescanDelay;
     return log_warning("node {} may have log above lsn={}, which its log hosts lack: {}", node_,
                        format_lsn(report->end_lsn),
                        has_later_log ? "pg_wal has a later record" : has_later_log.error().message);

@@ -24,7 +24,7 @@ class LogReporter {
   const std::string node_;
   NodeClient witnesses_;
   LogReport published_report_;
-  TimePoint next_review_time_;
+  TimePoint next_check_time_;
 };
 
 }  // namespace walwitness::postgres

@@ -19,7 +19,7 @@ namespace {
 namespace filesystem = std::filesystem;
 using std::chrono::seconds;
 
-constexpr Duration kReviewInterval = std::chrono::milliseconds(500);
+constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
 /// For a server that reports a connection to the witness, which spares the registry.
 constexpr Duration kStreamCheckInterval = seconds(10);
 constexpr Duration kBarrierCheckInterval = seconds(5);
@@ -62,7 +62,7 @@ void NodeSupervisor::supervise_node() {
     set_progress(error.what());
   }
   publisher_.publish_progress(progress_);
-  client_.sleep_for(kReviewInterval);
+  client_.sleep_for(kCheckInterval);
 }
 
 void NodeSupervisor::observe_and_repair() {

@@ -7,7 +7,7 @@
 namespace walwitness {
 namespace {
 
-constexpr Duration kReviewInterval = std::chrono::seconds(1);
+constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kRecordPollInterval = std::chrono::milliseconds(100);
 /// A running process whose ID is dropped is added again.
 constexpr size_t kMaxProcessIdCount = 32;
@@ -33,7 +33,7 @@ void ContinuityMonitor::list_processes() {
 }
 
 void ContinuityMonitor::schedule_check() {
-  check_timer_->start(kReviewInterval);
+  check_timer_->start(kCheckInterval);
 }
 
 void ContinuityMonitor::check_continuity(const std::vector<uint64_t>& process_ids) {

@@ -114,7 +114,7 @@ void Attempt::apply_event(const event::MarksPolled& event) {
   }
   is_record_unconfirmed_ = is_unconfirmed;
   is_record_checked_ = true;
-  review_snapshot();
+  evaluate_snapshot();
 }
 
 void Attempt::apply_event(const event::NodeSealed& event) {
@@ -139,10 +139,10 @@ void Attempt::apply_event(const event::ClaimLost& event) {
 void Attempt::apply_event(event::SnapshotChanged& event) {
   snapshot_ = std::move(event.snapshot);
   is_snapshot_complete_ = event.is_complete;
-  review_snapshot();
+  evaluate_snapshot();
 }
 
-void Attempt::review_snapshot() {
+void Attempt::evaluate_snapshot() {
   if (!is_record_checked_) return;
   if (is_snapshot_complete_) return choose_next_members();
   if (base_.term == Term{} || request_.policy.is_forced() || is_planned_and_serving()) {
@@ -501,7 +501,7 @@ void Attempt::start_seal() {
     if (snapshot_.find_error(node.name)) continue;
     send_seal(node, options_.request_timeout, find_witness(base_, node.name) != nullptr);
   }
-  review_seal();
+  evaluate_seal();
 }
 
 void Attempt::send_seal(const Member& node, Duration timeout, bool is_witness) {
@@ -523,10 +523,10 @@ void Attempt::record_seal(const event::NodeSealed& event) {
     }
   }
   awaited_nodes_.erase(name);
-  review_seal();
+  evaluate_seal();
 }
 
-void Attempt::review_seal() {
+void Attempt::evaluate_seal() {
   if (awaited_nodes_.empty()) return end_seal();
   if (request_.policy.allow_data_loss || awaited_nodes_.contains(choice_.primary.name) ||
       !decide_log_end(base_, seal_responses_, snapshot_, {})) {

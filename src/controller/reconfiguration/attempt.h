@@ -32,7 +32,7 @@ class Attempt final : public Procedure {
   void apply_event(const event::TermActivated& event);
   void apply_event(const event::MembersNotified& event);
 
-  void review_snapshot();
+  void evaluate_snapshot();
   void repeat_probe();
   bool may_be_switchover() const;
   void wait_for_members(const Error& cause);
@@ -52,7 +52,7 @@ class Attempt final : public Procedure {
   void start_seal();
   void send_seal(const Member& node, Duration timeout, bool is_witness);
   void record_seal(const event::NodeSealed& event);
-  void review_seal();
+  void evaluate_seal();
   void end_seal();
   bool start_offloaded_log_load();
   void record_offloaded_log_load(const event::LogCopied& event);

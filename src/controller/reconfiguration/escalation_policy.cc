@@ -22,8 +22,8 @@ EscalationPolicy::EscalationPolicy(const StreamRecord& record, ReconfigurationRe
   }
 }
 
-std::optional<ReconfigurationRequest> EscalationPolicy::review_attempt(const AttemptResult& attempt,
-                                                                       const StreamRecord& record) {
+std::optional<ReconfigurationRequest> EscalationPolicy::plan_next_attempt(
+    const AttemptResult& attempt, const StreamRecord& record) {
   if (attempt.attempt_id != 0) result_.attempt_id = attempt.attempt_id;
   if (is_restoring_) {
     // The restoration has no override, so its error would advise the one that has just failed.

@@ -36,8 +36,8 @@ class EscalationPolicy {
 
   /// `record` is the newest one that `attempt` knows. Returns the request of the next attempt, or
   /// nullopt once get_result is final.
-  std::optional<ReconfigurationRequest> review_attempt(const AttemptResult& attempt,
-                                                       const StreamRecord& record);
+  std::optional<ReconfigurationRequest> plan_next_attempt(const AttemptResult& attempt,
+                                                          const StreamRecord& record);
   /// Has no duration and no summary.
   const ReconfigurationResult& get_result() const { return result_; }
 

@@ -52,7 +52,7 @@ class EscalationTest : public testing::TestWithParam<ErrorCode> {
         attempt.handle_event(now_, events.front());
         events.pop_front();
       }
-      request = policy.review_attempt(*attempt.find_result(), record_);
+      request = policy.plan_next_attempt(*attempt.find_result(), record_);
     }
     return policy.get_result().configuration;
   }

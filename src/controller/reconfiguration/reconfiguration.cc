@@ -95,7 +95,7 @@ void Reconfiguration::handle_attempt(const AttemptResult& attempt, StoredStream 
   runner_.reset();
   step_durations_ += fmt::format(" [{}]", attempt.step_durations);
   if (!attempt.failed_node.empty()) on_progress_(attempt.status.error().message);
-  if (auto request = policy_->review_attempt(attempt, stream.record)) {
+  if (auto request = policy_->plan_next_attempt(attempt, stream.record)) {
     return start_attempt(std::move(stream), std::move(*request));
   }
   finish(policy_->get_result(), stream.record.active.stream, attempt.end_time);

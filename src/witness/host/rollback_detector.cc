@@ -7,7 +7,7 @@ namespace walwitness {
 namespace {
 
 /// Lets the watch deliver a claim that has arrived as a request first.
-constexpr Duration kReviewDelay = std::chrono::milliseconds(100);
+constexpr Duration kCheckDelay = std::chrono::milliseconds(100);
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(500);
 /// A report whose write had an unknown outcome can appear after it was found missing.
 constexpr Duration kRecheckInterval = std::chrono::seconds(10);
@@ -54,7 +54,7 @@ void RollbackDetector::observe_record(const std::string& stream, const StreamRec
 }
 
 void RollbackDetector::schedule_check() {
-  if (!is_reviewing_ && !check_timer_->is_started()) check_timer_->start(kReviewDelay);
+  if (!is_checking_ && !check_timer_->is_started()) check_timer_->start(kCheckDelay);
 }
 
 void RollbackDetector::check_marks() {
@@ -74,7 +74,7 @@ void RollbackDetector::check_marks() {
 /// A recovery that has begun deletes every report, and replaces the records. One that begins during
 /// the check makes the write of its report fail.
 void RollbackDetector::check_unless_recovering(Task check) {
-  is_reviewing_ = true;
+  is_checking_ = true;
   read_key(kRecoveryKey, [this, check = std::move(check)](const RegistryEntry& entry) {
     recovery_revision_ = entry.revision;
     decode_rollback_reason(entry).empty() ? check() : finish_review(kRepeatDelay);
@@ -125,7 +125,7 @@ void RollbackDetector::report_rollback(const std::string& reason) {
 
 /// A report that was delayed past the start of a recovery would otherwise outlast it.
 void RollbackDetector::withdraw_report() {
-  is_reviewing_ = true;
+  is_checking_ = true;
   read_key(kShutdownKeyPrefix + host_, [this](const RegistryEntry& entry) {
     has_logged_report_ = false;
     may_have_report_ = !decode_rollback_reason(entry).empty();
@@ -148,7 +148,7 @@ void RollbackDetector::read_key(const std::string& key,
 }
 
 void RollbackDetector::finish_review(Duration delay) {
-  is_reviewing_ = false;
+  is_checking_ = false;
   check_timer_->start(delay);
 }
 

@@ -40,7 +40,7 @@ class RollbackDetector {
   int64_t recovery_revision_ = 0;
   bool is_enabled_ = true;
   bool is_cluster_id_missing_ = false;
-  bool is_reviewing_ = false;
+  bool is_checking_ = false;
   /// The shutdown key may hold a report, also one of an earlier process.
   bool may_have_report_ = true;
   bool has_logged_report_ = false;
