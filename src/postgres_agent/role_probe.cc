@@ -1,5 +1,6 @@
 #include "postgres_agent/role_probe.h"
 
+#include "base/logging.h"
 #include "postgres/primary_settings.h"
 #include "postgres/session_options.h"
 #include "postgres_control/rejoin/lock_file.h"
@@ -66,11 +67,16 @@ void RoleProbe::start_probe() {
     if (state) return handle_state(*state);
     const ProbeResult result{ServerRole::kDown, state.error().message};
     connection_.reset();
-    is_reused ? start_probe() : finish_probe(result);
+    if (is_reused) return start_probe();
+    if (std::exchange(login_error_, result.reason) != result.reason) {
+      log_warning("health checks fail, because the agent cannot log in: {}", result.reason);
+    }
+    finish_probe(result);
   });
 }
 
 void RoleProbe::handle_state(const PqResult& state) {
+  if (!std::exchange(login_error_, {}).empty()) log_info("health checks can log in again");
   const bool is_standby = state.get_text(0, 0) == "t";
   const bool has_module = state.get_text(0, 1) == "t";
   if (!is_standby && !has_module && parse_synchronous_term(state.get_text(0, 2)) == Term{}) {

@@ -47,6 +47,8 @@ class RoleProbe {
   const std::filesystem::path data_directory_;
   std::unique_ptr<PqConnection> connection_;
   bool is_probing_ = false;
+  /// The last error that was logged, until a login succeeds.
+  std::string login_error_;
   /// The answer for a request that times out.
   ProbeResult timeout_result_;
   std::list<Request> requests_;

@@ -116,6 +116,31 @@ def test_agent_reports_a_standby_whose_postmaster_accepts_no_connection(start_po
     wait_for_roles(lab)
 
 
+def test_agent_logs_a_refused_login_of_its_health_checks_once(start_postgres):
+    lab, _ = start_postgres("--agents")
+    wait_for_roles(lab)
+    path = lab.get_data_directory(EAST_NODE) / "pg_hba.conf"
+    rules = path.read_text()
+    with lab.connect(EAST_NODE) as session:
+        path.write_text("local all all reject\nhost all all all reject\n" + rules)
+        session.execute("SELECT pg_reload_conf()")
+
+        def count_refusals():
+            session.execute(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+                " WHERE application_name = 'walwitness_agent'"
+            )
+            get_http_status(lab, EAST_NODE, "/health")
+            return len(re.findall("health checks fail.*pg_hba.conf", lab.read_log(EAST_NODE)))
+
+        wait_until(count_refusals, "the agent logs the refusal")
+        assert [count_refusals() for _ in range(3)] == [1, 1, 1]
+        path.write_text(rules)
+        session.execute("SELECT pg_reload_conf()")
+    wait_for_roles(lab)
+    assert "health checks can log in again" in lab.read_log(EAST_NODE)
+
+
 def test_server_that_was_shut_down_stays_down_and_resyncs_after_its_start(start_postgres):
     lab, workload = start_postgres("--agents", "--stream-cap=64MiB")
     lab.stop_nodes(WEST_NODE)
