@@ -84,9 +84,11 @@ void add_status_command(CLI::App& program) {
   add_runtime_options(command, options->runtime);
   command.add_flag("--json", options->is_json, "Print one line of JSON");
   command.add_option("STREAM", options->streams, "Show only these streams");
-  command.add_flag("--problems", options->needs_problem,
-                   "Show only streams that do not serve, are throttled or unprotected, or have a "
-                   "replica that is not promotable, a node that needs a restart, or orphaned log");
+  command.add_flag(
+      "--problems", options->needs_problem,
+      "Show only streams that do not serve, are throttled or unprotected, or have a missing or "
+      "distant witness, a replica that is not promotable or does not catch up, a node that needs a "
+      "restart, an error of the WAL archive or the object store, or orphaned log");
   CLI::Option* check = command.add_flag(
       "--check", options->is_check,
       "Exit with status 1 if a stream has such a problem, or etcd has lost writes");

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "operator/commands.h"
+#include "registry/feature_level.h"
 
 namespace walwitness {
 namespace {
@@ -102,12 +103,22 @@ class StatusCommand final : public Command {
     context_.registry.read(kStreamKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
   }
 
+  /// A witness knows only that its offload record is missing, and not why no controller writes it.
+  void add_offload_blocker(StreamSummary& summary) const {
+    const Configuration& active = summary.record.active;
+    std::string& error = summary.status.offload_error;
+    if (error.empty() || cluster_.find_offload_record(active.stream)) return;
+    const Status level = cluster_.check_feature_level(active, kFeatureLevelOf040);
+    if (!level) error += "; " + level.error().message;
+  }
+
   void report_status() {
     ClusterStatus status{.leader = leader_,
                          .registry = {registry_health_, cluster_.get_rollback_reason()}};
     for (const auto& [name, stream] : cluster_.get_streams()) {
       if (stream.record.is_deleted) continue;
       status.streams.push_back(summarize_stream(stream.record, hosts_, snapshots_[name]));
+      add_offload_blocker(status.streams.back());
       if (const NodeRecord* primary = cluster_.find_node(stream.record.active.primary.name)) {
         status.streams.back().primary_address = primary->client_address;
       }
