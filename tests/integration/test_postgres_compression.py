@@ -133,16 +133,23 @@ def test_module_streams_from_a_server_that_ignores_its_request(postgres_stream):
 
 def test_only_the_exact_option_selects_compressed_messages(postgres_stream):
     stream = postgres_stream.start_default()
+    # The filters leave these rows almost whole, and reduce the similar ones enough for LZ4.
+    text_lsn = stream.primary.get_flush_lsn()
+    note = "(SELECT string_agg(md5(id || '-' || part), '') FROM generate_series(1, 40) part)"
+    with stream.primary.connect() as session:
+        session.execute(f"INSERT INTO payment SELECT id, {note} FROM generate_series(1, 200) id")
+    similar_lsn = stream.primary.get_flush_lsn()
     stream.commit_rows(2000)
-    for options, expected_types in [
-        ("", {b"w"}),
-        (f"{COMPRESSION_OPTION}2", {b"w"}),
-        (f"-c work_mem=1MB {COMPRESSION_OPTION}", {b"z", b"l"}),
+    for options, start_lsn, expected_type in [
+        ("", text_lsn, b"w"),
+        (f"{COMPRESSION_OPTION}2", text_lsn, b"w"),
+        (f"-c work_mem=1MB {COMPRESSION_OPTION}", text_lsn, b"z"),
+        (COMPRESSION_OPTION, similar_lsn, b"l"),
     ]:
         client = stream.connect_replication(f"options='{options}'")
-        client.execute(f"START_REPLICATION {format_lsn(stream.origin_lsn)}")
+        client.execute(f"START_REPLICATION {format_lsn(start_lsn)}")
         messages = iter(client.receive_message, None)
-        assert next(body[:1] for body in messages if body[:1] != b"k") in expected_types
+        assert next(body[:1] for body in messages if body[:1] != b"k") == expected_type
 
 
 def test_segment_prefix_is_not_sent_again_after_a_reconnection_or_a_failover(postgres_stream):

@@ -36,6 +36,8 @@ TEST_F(OffloadClusterTest, PermitsNoUploadWhileAHostOfThePreviousReleaseIsRegist
   get_node("west").process->pause();
   world_.run_for(1500ms);
   EXPECT_EQ(server_.objects.size(), 1);
+  const ClusterStatus status = run_command<ClusterStatus>(&Operator::get_status).value();
+  EXPECT_THAT(status.streams.at(0).status.offload_error, testing::HasSubstr("restart host-west-9"));
 
   host.feature_level = kFeatureLevelOf040;
   ASSERT_TRUE(registry.write({kNodeKeyPrefix + host.name, encode_record(host)}));
@@ -43,17 +45,21 @@ TEST_F(OffloadClusterTest, PermitsNoUploadWhileAHostOfThePreviousReleaseIsRegist
 }
 
 TEST_F(OffloadClusterTest, FloorWaitsForAMirror) {
+  // A partitioned mirror frees no log, and would be replaced once its journal is full.
+  host_capacity_bytes_ = kGiB;
+  replace_disk("host-home-1");
+  start_host("host-home-1");
+  world_.run_for(5s);
   ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream,
                                          SetStreamRequest{.stream = "s0", .witness_count = 2}));
   ASSERT_TRUE(wait_until([&] { return list_counted_witnesses(get_active()).size() == 2; }));
   offload_backlog();
-  // Further log would fill the journal of the partitioned mirror, which would then be replaced.
-  append_interval_ = 1h;
+  // The mirror keeps committing, but no longer learns that the replica advances.
   const std::string mirror = get_active().mirrors.at(0).name;
   partition(get_active().witness.name, mirror);
   const Lsn floor_lsn = get_node("west").node->get_status().flush_lsn;
   const Lsn end_lsn = get_node("east").node->get_status().flush_lsn;
-  get_node("west").process->resume();
+  expect_catch_up_without_resync();
   ASSERT_TRUE(wait_until([&] {
     const std::vector<Slot> slots = get_offload_record().slots;
     return std::ranges::all_of(slots, [&](const Slot& slot) { return slot.flush_lsn >= end_lsn; });
