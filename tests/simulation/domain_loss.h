@@ -10,10 +10,12 @@ bool has_witness_in_primary_domain(Cluster& cluster);
 /// that, or an empty string. Prefers the domains of primaries, and ignores where the witnesses are.
 std::string draw_survivable_domain(Cluster& cluster);
 
-/// Returns true if the stream has left `lost_domain`, and its other replicas share the primary's
-/// domain. They do not count as the required replica, so commits wait at the cap.
-bool may_wait_for_lost_replica(Cluster& cluster, const Stream& stream,
-                               const std::string& lost_domain);
+/// The result returns true if a stream has left `lost_domain`, its other replicas share the
+/// primary's domain, and its owner reports that a lost replica is at its cap. The others do not
+/// count as the required replica, so commits wait there. Each call requests the report for a later
+/// one.
+std::function<bool(const Stream&)> create_lost_replica_check(Cluster& cluster,
+                                                             const std::string& lost_domain);
 
 /// Destroys every machine of a failure domain at once, with its disk.
 class DomainLoss {

@@ -170,10 +170,11 @@ class Simulation {
     // A commit that was already on its way shows no failover.
     world_.run_for(kPollInterval);
     is_operator_absent_ = true;
-    wait_for_streams(
-        "no_domain_failover", [&, check = create_progress_check()](const Stream& stream) {
-          return may_wait_for_lost_replica(cluster_, stream, domain) ? "" : check(stream);
-        });
+    const auto is_at_cap = create_lost_replica_check(cluster_, domain);
+    wait_for_streams("no_domain_failover",
+                     [&, check = create_progress_check()](const Stream& stream) {
+                       return is_at_cap(stream) ? "" : check(stream);
+                     });
     loss.replace_machines();
     wait_for_streams("no_domain_failover", create_progress_check());
     is_operator_absent_ = false;
