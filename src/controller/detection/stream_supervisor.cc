@@ -6,6 +6,7 @@
 #include "controller/placement/placement.h"
 #include "protocol/colocation.h"
 #include "protocol/database_traits.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -191,7 +192,8 @@ void StreamSupervisor::log_activation(const StreamRecord& record) {
   if (active.term <= logged_term_) return;
   logged_term_ = active.term;
   log_info("stream {}: observed term={} primary={} log_host={} start_lsn={} {}", active.stream,
-           active.term, active.primary.name, active.witness.name, active.history.back().start_lsn,
+           active.term, active.primary.name, active.witness.name,
+           format_position(active.database, active.history.back().start_lsn),
            record.activation_summary);
 }
 

@@ -9,6 +9,7 @@
 #include "controller/placement/placement.h"
 #include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
+#include "protocol/position_format.h"
 #include "protocol/protection.h"
 
 namespace walwitness {
@@ -174,7 +175,8 @@ class MemberChooser {
     if (reachable_lsn >= end_lsn_) return check_log_readable(name);
     return make_error(ErrorCode::kLogNotRetained,
                       "{} needs the log from lsn={} to lsn={}, which no reachable node retains",
-                      name, reachable_lsn, end_lsn_);
+                      name, format_position(base_.database, reachable_lsn),
+                      format_position(base_.database, end_lsn_));
   }
 
   /// Fails if `candidate` needs offloaded log that no witness can read now.

@@ -1,6 +1,7 @@
 #include "controller/reconfiguration/archive_handover.h"
 
 #include <algorithm>
+#include "protocol/position_format.h"
 #include "protocol/safety_fields.h"
 
 namespace walwitness {
@@ -78,7 +79,7 @@ Status check_archive_backlog(const Configuration& base, const StatusSnapshot& sn
       ErrorCode::kDataLoss,
       "the witness no longer keeps the log from archived_lsn={}, so a switchover can "
       "leave a gap in the archive; let a controller see {} archive it, or pass --allow-data-loss",
-      archive.archived_lsn.value_or(Lsn{}), base.primary.name);
+      format_position(base.database, archive.archived_lsn.value_or(Lsn{})), base.primary.name);
 }
 
 void record_archived_lsn(Configuration& next, const SealedLog& log) {

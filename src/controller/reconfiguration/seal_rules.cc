@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "protocol/asynchronous_primary.h"
 #include "protocol/database_traits.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -23,9 +24,12 @@ struct CommitEvidence {
 CommitEvidence find_commit_evidence(const Configuration& base, const SealResponses& responses,
                                     const StatusSnapshot& snapshot) {
   const Lsn start_lsn = base.history.back().start_lsn;
-  CommitEvidence evidence{start_lsn, fmt::format("term {} starts at lsn={}", base.term, start_lsn)};
+  CommitEvidence evidence{start_lsn, fmt::format("term {} starts at lsn={}", base.term,
+                                                 format_position(base.database, start_lsn))};
   const auto add_evidence = [&](const std::string& node, Lsn lsn) {
-    if (lsn > evidence.lsn) evidence = {lsn, fmt::format("{} has commit_lsn={}", node, lsn)};
+    if (lsn > evidence.lsn)
+      evidence = {lsn,
+                  fmt::format("{} has commit_lsn={}", node, format_position(base.database, lsn))};
   };
   for (const auto& [name, response] : responses) add_evidence(name, response.commit_lsn);
   for (const auto& [name, status] : snapshot.databases) {
@@ -43,7 +47,8 @@ CommitEvidence add_offload_evidence(CommitEvidence evidence, const Configuration
   if (!snapshot.offload_record || snapshot.offload_record->offload.runs.empty()) return evidence;
   const OffloadedRun& run = snapshot.offload_record->offload.runs.back();
   if (run.term != base.term || run.end_lsn <= evidence.lsn) return evidence;
-  return {run.end_lsn, fmt::format("the object store has committed log up to lsn={}", run.end_lsn)};
+  return {run.end_lsn, fmt::format("the object store has committed log up to lsn={}",
+                                   format_position(base.database, run.end_lsn))};
 }
 
 /// A witness that is stale although it has the configured incarnation has a failed device.
@@ -51,8 +56,8 @@ bool has_unusable_device(const Member& witness, const StreamStatus& status) {
   return status.role == WitnessRole::kStale && status.incarnation == witness.incarnation;
 }
 
-std::string describe_member(const Member& member, const SealResponses& responses,
-                            const StatusSnapshot& snapshot) {
+std::string describe_member(DatabaseKind database, const Member& member,
+                            const SealResponses& responses, const StatusSnapshot& snapshot) {
   const SealResponse* response = find_response(member, responses);
   // Its log can be intact, since a failed write or a stall only ends the acknowledgements.
   if (const StreamStatus* witness = snapshot.find_witness(member.name);
@@ -69,7 +74,8 @@ std::string describe_member(const Member& member, const SealResponses& responses
   if (!response->is_log_intact) state = " lost its log, or the end of it, and";
   const DatabaseStatus* status = snapshot.find_database(member.name);
   const bool has_reason = status && !response->is_log_intact && !status->unusable_reason.empty();
-  return fmt::format("{}{} has flush_lsn={}{}", member.name, state, response->flush_lsn,
+  return fmt::format("{}{} has flush_lsn={}{}", member.name, state,
+                     format_position(database, response->flush_lsn),
                      has_reason ? " (" + status->unusable_reason + ")" : "");
 }
 
@@ -200,9 +206,10 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
     if (is_current || (have_all_answered && !awaited_replica) || trust_disk) return {};
     has_complete_log = true;
   }
-  std::string members = "primary " + describe_member(base.primary, responses, snapshot);
+  std::string members =
+      "primary " + describe_member(base.database, base.primary, responses, snapshot);
   for (const Member& witness : list_witnesses(base)) {
-    members += ", witness " + describe_member(witness, responses, snapshot);
+    members += ", witness " + describe_member(base.database, witness, responses, snapshot);
   }
   members += ", and " + evidence.description;
   if (has_complete_log) {
@@ -336,7 +343,8 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
                         "primary {} has restarted, and its log starts at lsn={}, above "
                         "commit_lsn={}; promote a replica, or declare its disk current with "
                         "promote --trust-disk",
-                        primary, kept_primary->start_lsn, outcome.commit_lsn);
+                        primary, format_position(base.database, kept_primary->start_lsn),
+                        format_position(base.database, outcome.commit_lsn));
     }
   } else if (const std::optional<Member> witness = find_longest_witness(base, responses)) {
     const Lsn witness_lsn = responses.at(witness->name).flush_lsn;
@@ -356,7 +364,8 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
     const Lsn reachable_lsn = policy.keeps_own_log ? own_lsn : find_reachable_end(own_lsn, ranges);
     if (reachable_lsn < outcome.end_lsn) {
       outcome = {reachable_lsn, std::min(outcome.commit_lsn, reachable_lsn),
-                 fmt::format("{} cannot get the log up to lsn={}", primary, outcome.end_lsn)};
+                 fmt::format("{} cannot get the log up to lsn={}", primary,
+                             format_position(base.database, outcome.end_lsn))};
     }
   }
   if (const Status status = check_promotion(base, responses, snapshot, primary); !status) {

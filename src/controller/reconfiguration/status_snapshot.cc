@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "controller/maintenance/witness_rules.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 
@@ -111,7 +112,8 @@ Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseSta
   if (!contains_position(configuration.history, node.commit_position)) {
     return make_error(ErrorCode::kUnavailable,
                       "{} has committed term={} lsn={}, which is not in the stream's history",
-                      node.name, node.commit_position.term, node.commit_position.lsn);
+                      node.name, node.commit_position.term,
+                      format_position(configuration.database, node.commit_position.lsn));
   }
   const bool is_on_branch = !contains_position(configuration.history, node.flush_position);
   return is_on_branch ? node.commit_position.lsn : node.flush_position.lsn;

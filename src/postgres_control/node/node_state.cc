@@ -249,7 +249,8 @@ std::string describe_unusable_state(const Configuration& configuration, const st
   if (!state.missing_tablespace.empty()) return describe_missing_tablespace(state);
   if (state.is_shutting_down) return "it is shutting down; start it again";
   if (state.is_attached()) return "";
-  return "its synchronous_standby_names names no witness; run 'walwitness postgres attach' again";
+  return "its synchronous_standby_names names no witness; unless 'walwitness postgres attach' is "
+         "still running, repeat it";
 }
 
 }  // namespace

@@ -49,7 +49,8 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
   if (!settings.contains("walwitness.version") &&
       get_setting(configuration, kRequireModuleSetting) != "off") {
     problems.emplace_back(
-        "it does not load the walwitness module; run 'walwitness postgres attach' again");
+        "it does not load the walwitness module; unless 'walwitness postgres attach' is still "
+        "running, repeat it");
   }
   if (const auto entry = settings.find("recovery_end_command");
       entry != settings.end() && !entry->second.empty() && entry->second != kRecoveryEndCommand) {
