@@ -76,6 +76,9 @@ archive's backlog and Patroni's leader key. Both runs count offloaded log only o
 
 **Patroni.** A planned evacuation failed with the leader key's value, after trying every replica, and its dry run printed `loss=none`. Both now name `patronictl switchover`. An override works once the lost primary's key has expired.
 
+That expiry also starts Patroni's election, whose winner's hook takes another term. The command first printed its own choice, which was wrong whenever the other standby won. It now follows the record until the primary
+has left recovery, which only the holder of the leader key does. Writing Patroni's failover key would have steered most elections, but not one that has already ended. `promote` does not wait, because it can run as the hook.
+
 ## The way back
 
 A former primary rejoins by itself only if its WAL beyond the fork is *known* to have no commit. A scan stops at damage exactly as at the end of the WAL,

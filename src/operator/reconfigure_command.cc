@@ -5,6 +5,8 @@ namespace {
 
 /// How long a new primary on an overloaded machine may show no progress.
 constexpr Duration kOverloadTimeout = std::chrono::seconds(30);
+/// Twice Patroni's default ttl, which covers a first winner that fails.
+constexpr Duration kElectionTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -104,11 +106,14 @@ void ReconfigureCommand::wait_for_primary(Configuration active) {
     progress_time_ = context_.loop.get_time();
     extend_retry_deadline();
   }
-  if (active.primary.name != activated_primary_) {
+  const bool is_elected = has_external_leader(active) && awaits_election();
+  if (active.primary.name != activated_primary_ &&
+      !(is_elected && is_goal_reached(*first_configuration_, active))) {
     return finish(make_error(ErrorCode::kConflict, "{} was promoted, but {} has replaced it",
                              activated_primary_, active.primary.name));
   }
   cluster_.refresh_addresses(active);
+  if (is_elected) return wait_for_election(active);
   if (has_external_leader(active)) {
     // A cluster manager promotes the node only after its hook, this command, has returned.
     return context_.nodes.apply_configuration(
@@ -120,6 +125,22 @@ void ReconfigureCommand::wait_for_primary(Configuration active) {
   }
   auto on_status = [this, active, start_time = context_.loop.get_time()](const auto& status) {
     handle_primary_status(active, status, context_.loop.get_time() - start_time);
+  };
+  context_.nodes.get_database_status(active, active.primary, context_.options.request_timeout,
+                                     lifetime_.guard(on_status));
+}
+
+/// Each retry reads the record again, in which the winner's hook starts another term.
+void ReconfigureCommand::wait_for_election(const Configuration& active) {
+  auto on_status = [this, active](const Result<DatabaseStatus>& status) {
+    if (status && status->is_serving_primary) return finish(active);
+    if (context_.loop.get_time() - progress_time_ < kElectionTimeout) extend_retry_deadline();
+    retry_or_fail(
+        {ErrorCode::kUnavailable,
+         fmt::format("{} is the primary of term {}, but Patroni has promoted no node yet; "
+                     "its hook needs a running controller",
+                     active.primary.name, active.term)},
+        on_done_);
   };
   context_.nodes.get_database_status(active, active.primary, context_.options.request_timeout,
                                      lifetime_.guard(on_status));

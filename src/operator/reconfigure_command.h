@@ -24,6 +24,10 @@ class ReconfigureCommand : public Command {
   virtual Result<ReconfigurationRequest> make_request(const StreamRecord& record) const = 0;
   /// Returns true if the command lasts until the primary has applied the new term.
   virtual bool awaits_primary() const { return false; }
+  /// Returns true if it also lasts until a cluster manager has promoted a node, which can be
+  /// another one than the command chose. A command that can run as that manager's hook must not
+  /// wait.
+  virtual bool awaits_election() const { return false; }
 
   /// Decides whether to retry after an attempt that changed nothing.
   virtual void handle_refusal(const Configuration& /*active*/, const Error& error) {
@@ -40,6 +44,7 @@ class ReconfigureCommand : public Command {
   void reconfigure(const StoredStream& stream);
   void handle_result(const Configuration& active, ReconfigurationResult result);
   void wait_for_primary(Configuration active);
+  void wait_for_election(const Configuration& active);
   void handle_primary_status(const Configuration& active, const Result<DatabaseStatus>& status,
                              Duration answer_duration);
 

@@ -1,10 +1,13 @@
 """`walwitness evacuate` for a stream whose primary Patroni chooses."""
 
 import os
+import re
+import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 from lab import LOG_HOST, PROGRAM_DIRECTORY, wait_until
-from patroni_cluster import PatroniCluster
+from patroni_cluster import CLUSTER_PATH, PatroniCluster
 from test_postgres_patroni import STANDBYS, start_patroni
 
 __all__ = ["start_patroni"]
@@ -18,6 +21,17 @@ def evacuate_home(cluster, *flags):
     print(result.stderr, result.stdout)
     assert result.returncode == int("error=" in result.stdout)
     return result.stdout
+
+
+def assert_reported_primary_serves(cluster, line):
+    """Returns the primary of `line`."""
+    assert "loss=any commits after" in line
+    primary = re.search(r" primary=(\S+)", line)[1]
+    assert cluster.query(primary, "SELECT pg_is_in_recovery()") == [False]
+    assert cluster.get_stream()["primary"] == primary
+    cluster.wait_for_leader(primary)
+    cluster.wait_for_primary(primary)
+    return primary
 
 
 def test_evacuation_leaves_switchovers_to_patroni_and_overrides_a_loss(start_patroni, monkeypatch):
@@ -34,11 +48,30 @@ def test_evacuation_leaves_switchovers_to_patroni_and_overrides_a_loss(start_pat
     cluster.kill_nodes(LOG_HOST, wipe=True)
     assert "--allow-data-loss would promote" in evacuate_home(cluster)
     # The command fails until the leader key of db1 has expired.
-    wait_until(
-        lambda: "loss=any commits after" in evacuate_home(cluster, "--allow-data-loss"),
+    line = wait_until(
+        lambda: "error=" not in (line := evacuate_home(cluster, "--allow-data-loss")) and line,
         "the override succeeds",
     )
-    assert cluster.get_stream()["primary"] in STANDBYS
-    # The same expiry starts Patroni's election, and its winner replaces the command's choice.
-    cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
+    assert assert_reported_primary_serves(cluster, line) in STANDBYS
+    workload.wait_for_commits()
+
+
+def test_evacuation_reports_the_standby_that_patroni_elects_instead(start_patroni, monkeypatch):
+    monkeypatch.setattr(PatroniCluster, "zones", {"db2": "east", "db3": "west"})
+    cluster, workload = start_patroni()
+    cluster.wait_for_standbys()
+    # No election starts until the command has chosen.
+    for name in STANDBYS:
+        cluster.members[name].process.send_signal(signal.SIGSTOP)
+    cluster.members["db1"].crash_machine()
+    cluster.kill_nodes(LOG_HOST, wipe=True)
+    etcdctl = ["etcdctl", f"--endpoints={cluster.etcd_url}", "del", f"{CLUSTER_PATH}/leader"]
+    subprocess.run(etcdctl, check=True)
+
+    with ThreadPoolExecutor() as executor:
+        evacuation = executor.submit(evacuate_home, cluster, "--allow-data-loss")
+        entry = cluster.wait_for_stream("the override is active", lambda e: e["primary"] != "db1")
+        (winner,) = set(STANDBYS) - {entry["primary"]}
+        cluster.members[winner].process.send_signal(signal.SIGCONT)
+        assert assert_reported_primary_serves(cluster, evacuation.result()) == winner
     workload.wait_for_commits()

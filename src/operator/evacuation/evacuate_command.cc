@@ -48,6 +48,7 @@ class StreamCommand final : public ReconfigureCommand {
   }
 
   bool awaits_primary() const override { return true; }
+  bool awaits_election() const override { return true; }
 
   Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
     if (is_same_configuration(record.active, surveyed_)) return request_;
