@@ -55,3 +55,24 @@ because no check knew which objects were intact; `intact_object_lost` does. In 1
 
 With the floor cut at an override's fork, `UPLOAD_ABOVE_FLOOR` and `OWNER_VIEW` had no counterexample any more. They matter when a replica whose slot was broken continues from the primary's log, so the model has
 that case now, in 4.9 million states. It excludes one race, which I found by reasoning: a delayed write lowers the floor, and the deposed owner deletes what its successor has uploaded again. That breaks a slot which had been broken before.
+
+## An override while the store is down
+
+The override continued at the best replica if the load stalled for 10 s, and `evacuate` exited with 0. Reading the code found six more ways to the same loss:
+
+- The load was skipped while etcd recorded no runs and the next witness could not read the store. A witness also uploads while no controller records that.
+- A store that looked empty had an empty listing.
+- The next witness's second seal failed.
+- The primary's copy failed twice, so the last attempt kept the primary's own log.
+- The same happened with a surviving witness that could not read the store.
+- A member with an old disk had some log, so the store was not read.
+
+| Option | Outcome |
+|---|---|
+| Continue, and print what was dropped | The operator learns of the loss when it cannot be undone |
+| Wait for the store without a limit | A store that was lost with the site would block every stream |
+| Refuse only if etcd records runs | It misses a site that was cut off from etcd before it failed, which is the usual order |
+| **Refuse whenever the stream may have uploaded, unless `--allow-store-loss` is given** | Chosen. The cost is a second flag after the loss of a site with its store, also for streams without a backlog |
+
+The flag is a permission: a store that works is still read. `offload_rules` refuses before the claim if no host can read the store, so a dry run shows it too, and again after the seal. No message or format changed, and the models
+do not change, because each new path only ends an attempt. A member's old disk is not combined with the store, because a PostgreSQL primary can have written other WAL at those positions. The error asks the operator to stop that member.

@@ -5,6 +5,13 @@
 namespace walwitness {
 namespace {
 
+void add_store_loss_flag(CLI::App& command, bool& allow_store_loss) {
+  command
+      .add_flag("--allow-store-loss", allow_store_loss,
+                "Also give up commits that only the object store has, if they cannot be read")
+      ->needs("--allow-data-loss");
+}
+
 void add_promote_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand(
       "promote", "Make a replica the primary, and wait until the new configuration is active");
@@ -20,6 +27,7 @@ void add_promote_command(CLI::App& program) {
   command.add_flag("--allow-data-loss", request->allow_data_loss,
                    "Continue from the longest surviving log, even if acknowledged commits are "
                    "missing. First make sure that an unreachable primary is stopped");
+  add_store_loss_flag(command, request->allow_store_loss);
   set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
     commands.promote(*request, print_configuration(std::move(on_done)));
   });
@@ -70,6 +78,7 @@ void add_evacuate_command(CLI::App& program) {
   command.add_flag("--allow-data-loss", request->allow_data_loss,
                    "Give up commits of the streams that cannot continue otherwise. First make sure "
                    "that their unreachable primaries are stopped");
+  add_store_loss_flag(command, request->allow_store_loss);
   set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
     commands.evacuate(*request, [request, on_done = std::move(on_done)](const auto& evacuations) {
       on_done(evacuations ? print_evacuations(*evacuations, request->is_dry_run)

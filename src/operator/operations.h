@@ -61,6 +61,8 @@ struct PromoteRequest {
   bool trust_disk = false;
   /// Accepts the longest surviving log although it may lack committed records.
   bool allow_data_loss = false;
+  /// See SealPolicy.
+  bool allow_store_loss = false;
 };
 
 /// At least one of zone, failure_domain and target_zone is set.
@@ -75,6 +77,8 @@ struct EvacuateRequest {
   bool is_dry_run = false;
   /// Applies only to a stream that cannot continue on any node with all its commits.
   bool allow_data_loss = false;
+  /// See SealPolicy.
+  bool allow_store_loss = false;
 };
 
 /// What an evacuation has done with one stream, or in a dry run would do.

@@ -45,10 +45,11 @@ class PromoteCommand final : public ReconfigureCommand {
 
   Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
     const Configuration& active = record.active;
-    ReconfigurationRequest request{.cause = Cause::kPromote,
-                                   .may_promote = request_.primary.empty(),
-                                   .may_place = true,
-                                   .policy = {request_.trust_disk, request_.allow_data_loss}};
+    ReconfigurationRequest request{
+        .cause = Cause::kPromote,
+        .may_promote = request_.primary.empty(),
+        .may_place = true,
+        .policy = {request_.trust_disk, request_.allow_data_loss, request_.allow_store_loss}};
     if (request_.primary.empty()) return request;
     if (!find_member(list_database_nodes(active), request_.primary)) {
       return make_error(ErrorCode::kNotFound, "{} is not a replica of stream {}", request_.primary,

@@ -106,7 +106,8 @@ def test_export_reads_s3_objects(start_lab, start_s3_server, tmp_path, monkeypat
 def promote_without_store(lab, store):
     """With the store, the override would keep the offloaded log."""
     unmounted_path = store.rename(store.with_name("unmounted"))
-    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    flags = ("--allow-data-loss", "--allow-store-loss")
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, *flags)
     unmounted_path.rename(store)
 
 

@@ -6,6 +6,7 @@
 #include "controller/placement/placement.h"
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
+#include "controller/reconfiguration/offload_rules.h"
 #include "protocol/database_traits.h"
 #include "protocol/object_history.h"
 #include "protocol/override_term.h"
@@ -215,7 +216,8 @@ void Attempt::choose_next_members() {
       admit_last_copy(base_, request_.assignments.front().primary, snapshot_)) {
     request_.policy.keeps_own_log = true;
   }
-  const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
+  const Result<MemberChoice> choice =
+      choose_members_with_store(request_, base_, snapshot_, cluster_);
   if (!choice) return fail(choice.error());
   choice_ = *choice;
   if (choice_.primary.name != base_.primary.name && is_planned_and_serving() &&
@@ -546,6 +548,10 @@ void Attempt::end_seal() {
   if (is_seal_required && !seal_responses_.contains(primary)) {
     return fail({ErrorCode::kUnavailable, "cannot seal " + primary}, primary);
   }
+  if (has_loaded_offloaded_log_ && !seal_responses_.contains(choice_.witness.name)) {
+    return fail({ErrorCode::kUnavailable, "cannot seal " + choice_.witness.name},
+                choice_.witness.name);
+  }
   amend_last_copy_response(snapshot_, primary, seal_responses_);
   // The term would start at lsn=0, and the witness would drop its log.
   if (request_.policy.allow_data_loss && get_database_traits(base_).writes_without_term &&
@@ -564,6 +570,11 @@ void Attempt::end_seal() {
   }
   outcome_ = *outcome;
   if (start_offloaded_log_load()) return;
+  if (!outcome_.data_loss.empty() && !request_.policy.allow_store_loss) {
+    const Status status =
+        check_offloaded_log_kept(base_, seal_responses_, snapshot_, primary, outcome_.end_lsn);
+    if (!status) return fail(status.error());
+  }
   const std::string end_position = format_position(base_.database, outcome_.end_lsn);
   report_progress(fmt::format("sealed term {} at lsn={}", base_.term, end_position));
   if (!outcome_.data_loss.empty()) {
@@ -576,13 +587,15 @@ void Attempt::end_seal() {
 /// After the loss of every member's log, the object store can have more than any replica. The next
 /// witness finds that log, and then takes part in the seal. Returns false if it cannot help.
 bool Attempt::start_offloaded_log_load() {
-  if (outcome_.data_loss.empty() || request_.policy.keeps_own_log || !snapshot_.offload_record ||
-      std::exchange(has_requested_load_, true) || has_member_log(base_, seal_responses_)) {
+  if (outcome_.data_loss.empty() || std::exchange(has_requested_load_, true) ||
+      !needs_offloaded_log_load(base_, seal_responses_, snapshot_, choice_.primary.name)) {
     return false;
   }
-  // Without a sign of a backlog, no promotion waits for a store that is down.
-  if (snapshot_.offload_record->offload.runs.empty() &&
-      cluster_.get_hosts().at(choice_.witness.name).readable_store_id == 0) {
+  // Without that permission, the load of an attempt with keeps_own_log shows what it would drop.
+  if (request_.policy.allow_store_loss &&
+      (request_.policy.keeps_own_log ||
+       cluster_.get_hosts().at(choice_.witness.name).readable_store_id == 0)) {
+    report_progress("continuing without the object store");
     return false;
   }
   const SealResponse& replica = seal_responses_.at(choice_.primary.name);
@@ -601,8 +614,14 @@ void Attempt::record_offloaded_log_load(const event::LogCopied& event) {
   awaited_nodes_.erase(event.node);
   has_loaded_offloaded_log_ = event.incarnation.has_value();
   if (has_loaded_offloaded_log_) return send_seal(choice_.witness, options_.request_timeout, true);
-  if (event.incarnation.error().code != ErrorCode::kLogNotRetained)
-    report_progress("continuing without the offloaded log: " + event.incarnation.error().message);
+  const Error& error = event.incarnation.error();
+  if (error.code == ErrorCode::kLogNotRetained) return end_seal();
+  if (!request_.policy.allow_store_loss) {
+    // After a timeout, each further host would probably wait as long for the store.
+    return fail(make_store_error(base_, snapshot_, error.message),
+                error.code == ErrorCode::kTimeout ? "" : event.node);
+  }
+  report_progress("continuing without the object store: " + error.message);
   end_seal();
 }
 

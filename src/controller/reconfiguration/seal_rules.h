@@ -14,6 +14,8 @@ using SealResponses = std::map<std::string, SealResponse>;
 struct SealPolicy {
   bool trust_disk = false;
   bool allow_data_loss = false;
+  /// With allow_data_loss: offloaded log that cannot be read or copied is given up too.
+  bool allow_store_loss = false;
   /// With allow_data_loss: the next primary copies no log, because an earlier copy has failed.
   bool keeps_own_log = false;
 

@@ -274,6 +274,7 @@ class EvacuateCommand final : public Command {
   /// nodes.
   Result<ReconfigurationRequest> plan_stream(const Configuration& active, Stream& stream) {
     ASSIGN_OR_RETURN(ReconfigurationRequest request, scope_->make_request(active));
+    request.policy.allow_store_loss = request_.allow_store_loss;
     const StatusSnapshot snapshot = survey_->build_snapshot(active);
     request.busy_nodes = choose_busy_nodes(active, snapshot, stream);
     for (const auto& [name, host] : cluster_.get_hosts()) {
@@ -323,7 +324,8 @@ class EvacuateCommand final : public Command {
     const auto timeline = std::ranges::find(active.history, override_term, &Timeline::term);
     const bool is_forced = override_term > first.active.term && timeline != active.history.end();
     if (is_forced) {
-      result.data_loss = describe_lost_commits(active.database, timeline->start_lsn);
+      result.data_loss = describe_lost_commits(active.database, timeline->start_lsn) +
+                         describe_offloaded_log(cluster_, first.active, timeline->start_lsn);
     } else if (stream.request.policy.allow_data_loss || active.primary.name != result.primary) {
       result.data_loss.clear();
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "controller/placement/store_access.h"
 #include "protocol/colocation.h"
 #include "protocol/position_format.h"
 
@@ -60,7 +61,7 @@ bool has_lossless_continuation(const Configuration& active, const StatusSnapshot
 }
 
 std::string describe_predicted_loss(const Configuration& active, const StatusSnapshot& snapshot,
-                                    const std::string& primary) {
+                                    const ClusterState& cluster, const std::string& primary) {
   const SealPolicy policy{.allow_data_loss = true};
   const Lsn known_end_lsn =
       predict_log_end(active, snapshot, policy).value_or(SealOutcome{}).end_lsn;
@@ -70,6 +71,7 @@ std::string describe_predicted_loss(const Configuration& active, const StatusSna
   std::string text = describe_lost_commits(active.database, end_lsn);
   if (end_lsn < known_end_lsn)
     text += fmt::format(", at least {} bytes of log", known_end_lsn - end_lsn);
+  text += describe_offloaded_log(cluster, active, end_lsn);
   const std::string& promotion_loss = snapshot.find_database(primary)->promotion_loss;
   return promotion_loss.empty() ? text : text + "; " + promotion_loss;
 }
@@ -183,11 +185,21 @@ Result<EvacuationPlan> plan_evacuation(ReconfigurationRequest request, const Con
   choice = choose_members(request, active, snapshot, cluster);
   if (!choice) return make_error(choice.error());
   return EvacuationPlan{request, *choice,
-                        describe_predicted_loss(active, snapshot, choice->primary.name)};
+                        describe_predicted_loss(active, snapshot, cluster, choice->primary.name)};
 }
 
 std::string describe_lost_commits(DatabaseKind database, Lsn start_lsn) {
   return fmt::format("any commits after lsn={}", format_position(database, start_lsn));
+}
+
+std::string describe_offloaded_log(const ClusterState& cluster, const Configuration& base,
+                                   Lsn start_lsn) {
+  const OffloadRecord* record = find_offloaded_log(cluster, base.stream);
+  if (!record) return "";
+  const std::vector<OffloadedRun> runs = clip_record(*record, base).offload.runs;
+  if (runs.empty() || runs.back().end_lsn <= start_lsn) return "";
+  return "; the object store has log up to lsn=" +
+         format_position(base.database, runs.back().end_lsn);
 }
 
 }  // namespace walwitness

@@ -59,4 +59,9 @@ std::set<std::string> list_costlier_targets(std::map<std::string, size_t> promot
 /// Describes the loss of a forced promotion whose term starts at `start_lsn`.
 std::string describe_lost_commits(DatabaseKind database, Lsn start_lsn);
 
+/// Returns a suffix for that text if the registry records offloaded log of `base` above
+/// `start_lsn`.
+std::string describe_offloaded_log(const ClusterState& cluster, const Configuration& base,
+                                   Lsn start_lsn);
+
 }  // namespace walwitness

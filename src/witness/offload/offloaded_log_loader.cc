@@ -1,6 +1,7 @@
 #include "witness/offload/offloaded_log_loader.h"
 
 #include "base/logging.h"
+#include "object_store/store_marker.h"
 #include "witness/offload/object_listing.h"
 
 namespace walwitness {
@@ -18,10 +19,10 @@ OffloadedLogLoader::OffloadedLogLoader(StreamContext context, Synchronize reques
       retry_timer_(
           context.shard.loop.create_timer([this] { scanner_ ? scan_log() : list_objects(); })) {
   if (!context_.shard.offload.host.store) {
-    result_ = make_error(ErrorCode::kLogNotRetained, "the log host has no object store");
+    result_ = make_error(ErrorCode::kUnavailable, "the log host has no object store");
   } else if (context_.log.get_end_lsn() > request_.end_lsn) {
-    result_ = make_error(ErrorCode::kLogNotRetained, "its own log ends above end_lsn={}",
-                         request_.end_lsn);
+    result_ =
+        make_error(ErrorCode::kUnavailable, "its own log ends above end_lsn={}", request_.end_lsn);
   } else {
     list_objects();
   }
@@ -39,8 +40,19 @@ void OffloadedLogLoader::list_objects() {
   list_log_objects(*host.store, context_.shard.loop,
                    format_stream_prefix(host.cluster_id, context_.get_name()), lifetime_,
                    [this](const Result<std::vector<ObjectId>>& objects) {
-                     objects ? start_scan(*objects) : retry_timer_->start(kRetryDelay);
+                     objects ? check_listing(*objects) : retry_timer_->start(kRetryDelay);
                    });
+}
+
+/// An unmounted directory lists no objects either, but it has no marker.
+void OffloadedLogLoader::check_listing(std::vector<ObjectId> objects) {
+  const OffloadHost& host = context_.shard.offload.host;
+  auto on_marker = [this, objects = std::move(objects),
+                    expected_id = host.store_id.load()](const Result<uint64_t>& store_id) {
+    store_id == expected_id ? start_scan(objects) : retry_timer_->start(kRetryDelay);
+  };
+  read_store_id(*host.store, context_.shard.loop, host.cluster_id,
+                lifetime_.guard(std::move(on_marker)));
 }
 
 void OffloadedLogLoader::start_scan(const std::vector<ObjectId>& objects) {
@@ -89,10 +101,16 @@ void OffloadedLogLoader::end_log() {
   if (const auto gap = context_.log.find_gap({record_end_lsns_.front(), record_end_lsns_.back()}))
     std::erase_if(record_end_lsns_, [&](Lsn lsn) { return lsn > gap->begin_lsn; });
   const Lsn record_end_lsn = record_end_lsns_.back();
-  if (record_end_lsn <= request_.start_lsn || record_end_lsn < context_.log.get_end_lsn()) {
+  if (record_end_lsn <= request_.start_lsn) {
     result_ = make_error(ErrorCode::kLogNotRetained,
                          "the object store has no record that continues the log at lsn={}",
                          request_.start_lsn);
+    return;
+  }
+  if (record_end_lsn < context_.log.get_end_lsn()) {
+    result_ =
+        make_error(ErrorCode::kUnavailable,
+                   "its own log ends above lsn={}, where the object store's ends", record_end_lsn);
     return;
   }
   log_info("stream {}: the object store continues the log in [{}, {})", context_.get_name(),

@@ -15,11 +15,12 @@ class OffloadedLogLoader {
 
   Term get_term() const { return request_.term; }
   bool is_complete() const { return result_ && *result_; }
-  /// Returns the progress. Fails with kLogNotRetained if the store has no further record.
+  /// Returns the progress. Fails with kLogNotRetained only if the store has no further record.
   Result<SynchronizeResponse> get_response() const;
 
  private:
   void list_objects();
+  void check_listing(std::vector<ObjectId> objects);
   void start_scan(const std::vector<ObjectId>& objects);
   void scan_log();
   void add_record_end(Lsn end_lsn);

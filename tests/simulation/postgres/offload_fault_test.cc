@@ -113,7 +113,7 @@ class OffloadFaultTest : public testing::TestWithParam<uint64_t> {
   }
 
   /// Returns the start of the next term.
-  Lsn promote_after_loss_of_members() {
+  Lsn promote_after_loss_of_members(bool allow_store_loss = false) {
     const Term term = active_.term;
     hosts_.push_back(&primary_);
     for (PostgresNode* node : hosts_) {
@@ -126,7 +126,7 @@ class OffloadFaultTest : public testing::TestWithParam<uint64_t> {
     world_.get_fabric().heal_all();
     world_.run_for(3s);
     deployment_.allows_data_loss = true;
-    deployment_.promote({kPostgresStream, "", false, /*allow_data_loss=*/true});
+    deployment_.promote({kPostgresStream, "", false, /*allow_data_loss=*/true, allow_store_loss});
     EXPECT_TRUE(world_.run_until(
         [&] { return active_.term > term && deployment_.find_primary() != nullptr; }, 60s));
     return active_.history.back().start_lsn;
@@ -191,7 +191,8 @@ TEST_P(OffloadFaultTest, OverrideContinuesBeforeALostObject) {
 
 TEST_P(OffloadFaultTest, OverrideContinuesAtAStandbyWhileTheStoreIsDown) {
   deployment_.store->get_server().options.is_down = true;
-  EXPECT_LT(promote_after_loss_of_members() + 50 * kKiB, get_stored_end_lsn());
+  EXPECT_LT(promote_after_loss_of_members(/*allow_store_loss=*/true) + 50 * kKiB,
+            get_stored_end_lsn());
   deployment_.store->get_server().options.is_down = false;
   expect_standbys_to_catch_up();
 }
