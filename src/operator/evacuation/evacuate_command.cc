@@ -321,7 +321,9 @@ class EvacuateCommand final : public Command {
     const StoredStream* stored = cluster_.find_stream(result.stream);
     const Configuration& active = next ? *next : stored ? stored->record.active : first.active;
     const Term override_term = get_override_term(active);
-    const auto timeline = std::ranges::find(active.history, override_term, &Timeline::term);
+    // A later term that starts at the same position replaces the override's in the history.
+    const auto timeline =
+        std::ranges::lower_bound(active.history, override_term, {}, &Timeline::term);
     const bool is_forced = override_term > first.active.term && timeline != active.history.end();
     if (is_forced) {
       result.data_loss = describe_lost_commits(active.database, timeline->start_lsn) +
