@@ -44,9 +44,15 @@ Status grant_access(const AccessOptions& options) {
   ASSIGN_OR_RETURN(users.front(), load_operator_credentials(options.runtime));
   for (const std::string& identity : options.identities) {
     RETURN_IF_ERROR(parse_identity(identity));
-    if (identity == users.front().user) continue;
-    ASSIGN_OR_RETURN(users.emplace_back(),
-                     etcd::load_credentials(get_certificate_files(options.directory, identity)));
+    const Result<etcd::Credentials> credentials =
+        etcd::load_credentials(get_certificate_files(options.directory, identity));
+    if (identity != users.front().user) {
+      ASSIGN_OR_RETURN(users.emplace_back(), credentials);
+    } else if (credentials && credentials->password != users.front().password) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has another key for {} than --tls-key; another operator must grant it",
+                        options.directory, identity);
+    }
   }
   return change_access(options.runtime, [&](etcd::AccessControl& access, Callback<void> on_done) {
     access.grant_access(users, std::move(on_done));

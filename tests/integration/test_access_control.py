@@ -25,6 +25,7 @@ from lab import (
     STREAM,
     TIMEOUT_SECONDS,
     CommandError,
+    run_program,
     wait_until,
 )
 
@@ -131,6 +132,14 @@ def test_nodes_refuse_etcd_without_authentication(start_lab):
     lab.kill_nodes(HOME_NODE)
     lab.wait_for_stream("a replica is promoted", lambda entry: entry["primary"] != HOME_NODE)
     lab.set_on_primary("key", 1)
+
+
+def test_operator_cannot_grant_its_own_new_key(start_lab, tmp_path):
+    lab = start_lab("--tls", "--streams=0")
+    flag = f"--directory={tmp_path}/new"
+    run_program("walwitness", "certificates", "create", "operator:lab", flag)
+    with pytest.raises(CommandError, match="another operator must grant it"):
+        lab.run_walwitness("access", "grant", flag, "operator:lab")
 
 
 def test_database_certificate_cannot_act_as_a_log_host(start_lab, tmp_path):
