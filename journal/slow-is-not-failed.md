@@ -49,6 +49,14 @@ The first version was still deposed after 39 and 56 s. The sample was a column o
 then closed that session, and could open no other. The sample is now a statement of its own, a canceled statement keeps the session, and a late sample is no evidence.
 The timeouts of the check and of the disk probe grow by three times the slowest recent answer, which is close to zero when a disk suddenly hangs.
 
+The release check then deposed that primary in 3 of 5 runs, on a machine at a load of 230 to 330 whose other programs shared the two CPUs. The WAL sender had
+waited over 1 s for a CPU, and the controller's probe for a login. The witness now reports no silence for 10 s after a sample in which the postmaster is busy and has forked
+while the login has waited 2 s. In a traced run that held from the third second on, with up to 3.3 s between samples.
+
+- Rejected: extending the timeout by the monitor's slowest answer. A healed partition or a resumed process delays an answer too, and the next failover would wait.
+- Cost: if such a primary's machine fails silently, the failover begins up to 10 s later. A closed connection is still seen at once.
+- Not covered: a starved server whose postmaster is idle, because every client is connected already.
+
 ## New primaries and reloads
 
 Of 40 switchovers onto one saturated machine, 29 deposed their successor: a witness counts its silence from the term's start, so one late probe sufficed. A fixed

@@ -8,17 +8,21 @@ namespace {
 constexpr Duration kLoginInterval = std::chrono::seconds(2);
 /// While recent samples show a sleeping postmaster, only a fault outside it can refuse logins.
 constexpr Duration kIdleLoginInterval = std::chrono::seconds(15);
+/// Exceeds the time between the samples of an overloaded primary. If its machine then fails
+/// silently, the failover begins this much later.
+constexpr Duration kOverloadDuration = std::chrono::seconds(10);
 
 }  // namespace
 
 void AdmissionPolicy::record_activity(TimePoint now, const std::string& activity) {
   const std::string fork_count = activity.substr(0, activity.find(' '));
   const std::string previous_count = std::exchange(fork_count_, fork_count);
-  if (!fork_count.empty() && !previous_count.empty() && fork_count != previous_count) {
-    progress_time_ = fork_time_ = now;
-  }
   sample_time_ = now;
   idle_time_ = activity.ends_with(" idle") ? std::optional(now) : std::nullopt;
+  if (!fork_count.empty() && !previous_count.empty() && fork_count != previous_count) {
+    progress_time_ = fork_time_ = now;
+    if (!idle_time_ && is_login_slow(now)) overload_end_time_ = now + kOverloadDuration;
+  }
   // It has accepted the connection and sleeps again, so only the new backend is slow.
   if (idle_time_ && fork_time_ > login_time_) progress_time_ = now;
 }

@@ -26,6 +26,9 @@ class AdmissionPolicy {
   /// True if a new session would probably have to wait.
   bool is_login_slow(TimePoint now) const;
   bool is_postmaster_hung(TimePoint now) const;
+  /// True if a recent sample showed a postmaster that starts processes, and is too busy to reach
+  /// the login. The server's other processes can then wait seconds for a CPU.
+  bool is_overloaded(TimePoint now) const { return now < overload_end_time_; }
 
  private:
   TimePoint login_time_;
@@ -38,6 +41,7 @@ class AdmissionPolicy {
   /// The last sample, unless it showed a busy postmaster.
   std::optional<TimePoint> idle_time_;
   TimePoint progress_time_;
+  TimePoint overload_end_time_;
 };
 
 }  // namespace walwitness::postgres

@@ -71,6 +71,27 @@ TEST_F(AdmissionPolicyTest, PostmasterThatWorksThroughItsQueueIsNotHung) {
   EXPECT_LE(observe_for(60s), 15s);
 }
 
+TEST_F(AdmissionPolicyTest, OverloadEndsTenSecondsAfterItsLastSample) {
+  hang_postmaster();
+  is_forking_ = true;
+  ASSERT_EQ(observe_for(5s), 5s);
+  EXPECT_TRUE(policy_.is_overloaded(now_ + 8s));
+  EXPECT_FALSE(policy_.is_overloaded(now_ + 9s));
+}
+
+TEST_F(AdmissionPolicyTest, OverloadNeedsForksABusyPostmasterAndASlowLogin) {
+  for (int missing_index = 0; missing_index < 3; ++missing_index) {
+    policy_ = AdmissionPolicy(now_);
+    login_time_.reset();
+    hang_postmaster();
+    is_forking_ = missing_index != 0;
+    state_ = missing_index == 1 ? "idle" : "busy";
+    is_admitting_ = missing_index == 2;
+    observe_for(60s);
+    EXPECT_FALSE(policy_.is_overloaded(now_)) << "missing_index=" << missing_index;
+  }
+}
+
 TEST_F(AdmissionPolicyTest, LateSampleIsNoEvidenceUntilItsSessionIsLost) {
   hang_postmaster();
   is_forking_ = true;

@@ -20,6 +20,7 @@ class AdmissionProbe {
     policy_.record_activity(loop_.get_time(), activity);
   }
   bool is_login_slow() const { return policy_.is_login_slow(loop_.get_time()); }
+  bool is_overloaded() const { return policy_.is_overloaded(loop_.get_time()); }
   Finding get_finding() const;
 
  private:

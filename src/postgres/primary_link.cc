@@ -91,6 +91,7 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
                    receiver_->get_server_address());
   }
   probe_->handle_tick(now);
+  check_overload();
   const AdmissionProbe::Finding finding = probe_->get_finding();
   const bool has_disk_problem = monitor_ && !monitor_->get_disk_problem().empty();
   const PrimaryStall disk_stall = has_disk_problem ? PrimaryStall::kDisk : PrimaryStall::kNone;
@@ -111,6 +112,16 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
   monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),
                         receiver_->is_throttled() || receiver_->is_withholding());
+}
+
+/// The WAL sender of an overloaded primary can be waiting for a CPU, so its silence is no failure.
+void PrimaryLink::check_overload() {
+  const bool was_overloaded = std::exchange(is_primary_overloaded_, probe_->is_overloaded());
+  if (!is_primary_overloaded_) return;
+  if (!was_overloaded) {
+    log_warning("stream {}: the primary is overloaded, and its logins wait", cluster_.get_name());
+  }
+  receiver_->record_liveness(/*flush_lsn=*/{});
 }
 
 void PrimaryLink::handle_monitor_answer() {

@@ -29,6 +29,7 @@ class PrimaryLink {
   void start_receiver();
   void handle_receiver_end(const Error& error);
   void record_failure(const Error& error);
+  void check_overload();
   void handle_monitor_answer();
 
   ClusterView& cluster_;
@@ -44,6 +45,7 @@ class PrimaryLink {
   /// When the link was created, last stopped acknowledging, or saw the primary's promotion end.
   TimePoint outage_time_;
   std::string last_failure_ = "connecting";
+  bool is_primary_overloaded_ = false;
 };
 
 }  // namespace walwitness::postgres

@@ -17,6 +17,7 @@ from postgres_rejoin import run_rejoin
 PROMOTION_SECONDS = 7
 RECOVERY_SECONDS = 24
 LOGIN_SECONDS = 22
+SILENCE_SECONDS = 4
 
 
 @contextlib.contextmanager
@@ -86,6 +87,25 @@ def test_primary_with_a_long_queue_of_logins_keeps_its_role(start_slow_postgres)
         time.sleep(LOGIN_SECONDS)
         entry = lab.get_stream()
     assert (entry["primary"], entry["state"]) == (HOME_NODE, "serving")
+    workload.verify_nodes()
+
+
+def test_overloaded_primary_keeps_its_term_while_its_wal_sender_waits(start_slow_postgres):
+    lab, workload = start_slow_postgres("--replicas=1")
+    lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
+    query = "SELECT pid FROM pg_stat_replication WHERE sync_priority > 0"
+    (sender_pid,) = lab.query(HOME_NODE, query)
+    with slow_down_call(lab, HOME_NODE, "fork"):
+        for _ in range(2 * LOGIN_SECONDS):
+            socket.create_connection(("127.0.0.1", lab.get_port(HOME_NODE))).close()
+        wait_until(lambda: "is overloaded" in lab.read_log(LOG_HOST), "the overload is found")
+        term = lab.get_stream()["term"]
+        os.kill(sender_pid, signal.SIGSTOP)
+        time.sleep(SILENCE_SECONDS)
+        os.kill(sender_pid, signal.SIGCONT)
+        workload.wait_for_commits()
+        entry = lab.get_stream()
+    assert (entry["primary"], entry["term"]) == (HOME_NODE, term)
     workload.verify_nodes()
 
 
