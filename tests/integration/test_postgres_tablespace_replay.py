@@ -15,6 +15,7 @@ from walwitness_lab.postgres_programs import give_to_server_user
 
 COUNT = "SELECT count(*) FROM account"
 MARKER = "pgsql_tmp.walwitness_1"
+REFUSAL = "cannot replay a change of tablespace"
 ROW_COUNT = 1000
 
 
@@ -54,7 +55,7 @@ def start_stream(stream, preload_setting):
 def wait_for_refused_replay(node, volume):
     assert node.postmaster.wait(TIMEOUT_SECONDS) != 0
     last_run_log = node.log_path.read_text().rpartition("starting PostgreSQL")[2]
-    assert "cannot replay a change of tablespace" in last_run_log
+    assert REFUSAL in last_run_log
     assert not volume.directory.exists()
 
 
@@ -98,6 +99,11 @@ def test_crash_recovery_stops_until_the_volume_is_mounted(postgres_stream):
     volume = Volume(primary)
     volume.unmount()
     os.kill(primary.admin.info.backend_pid, signal.SIGKILL)
+    wait_until(lambda: REFUSAL in primary.log_path.read_text(), "the replay is refused")
+    # After any failed recovery from a backend's crash, the postmaster of 17.10 and 18.6 stays.
+    primary.crash_server()
+    assert not volume.directory.exists()
+    primary.postmaster = primary.start_program("postgres", "-D", primary.data_directory)
     wait_for_refused_replay(primary, volume)
 
     volume.mount()
