@@ -101,6 +101,9 @@ class Demo:
     def print_report(self) -> None:
         for name in self.ports:
             wait_until(lambda: self.count_missing_rows(name) == 0, f"{name} has every commit")
+        check_command = ["walwitness", "status", "--check"]
+        wait_until(lambda: subprocess.run(check_command, capture_output=True).returncode == 0,
+                   "status reports no problem")
         subprocess.run(["walwitness", "status"], check=True)
         latencies_ms = [1000 * (commit.end_time - commit.start_time) for commit in self.commits]
         percentiles = statistics.quantiles(latencies_ms, n=100)
