@@ -119,7 +119,9 @@ void Lane::update() {
   bool has_missed_deadline = false;
   if (std::exchange(group_number_, progress->group_count + 1) != progress->group_count + 1) {
     // Otherwise a lane that runs late would wait anew for the deadline of each following group.
-    has_missed_deadline = queue_time_ && !is_deadline_handled_;
+    // Without other lanes, that early batch would start the next group before the lane can add to
+    // it, and every later batch would wait for a whole write more.
+    has_missed_deadline = queue_time_ && !is_deadline_handled_ && !progress->is_alone;
     group_bytes_ = 0;
     is_deadline_handled_ = false;
     are_groups_long_ = progress->last_group_bytes >= kLongGroupBytes / 2;

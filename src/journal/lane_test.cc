@@ -143,6 +143,54 @@ TEST_F(LaneTest, KeepsABatchOfVersion2BehindATornOne) {
   EXPECT_TRUE(has_appended_bytes(2));
 }
 
+/// One log appends continuously. The parameter is the number of lanes that have a log.
+class SingleWriterTest : public JournalTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr std::chrono::microseconds kAppendInterval{50};
+  static constexpr int64_t kRecordBytes = 200;
+
+  void SetUp() override {
+    options.capacity_bytes = kGiB;
+    options.segment_bytes = 16 * kMiB;
+    options.spare_bytes = 0;
+    start();
+    for (uint64_t id = 0; id < GetParam(); ++id) append_durably(id, 1000);
+  }
+
+  /// Appends for `duration`. Returns the mean time until a record is durable, by Little's law.
+  std::chrono::microseconds measure_mean_latency(Duration duration) {
+    const int64_t append_count = duration / kAppendInterval;
+    int64_t pending_count = 0;
+    for (int64_t index = 0; index < append_count; ++index) {
+      append(0, kRecordBytes);
+      world.run_for(kAppendInterval);
+      const LogPositions& positions = get_log(0).get_positions();
+      pending_count +=
+          static_cast<int64_t>(positions.write_lsn - positions.flush_lsn) / kRecordBytes;
+    }
+    return kAppendInterval * pending_count / append_count;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(OneAndThreeLanes, SingleWriterTest, testing::Values(1, 3));
+
+// The limit is 1.5 writes: half of the running one, and the record's own.
+TEST_P(SingleWriterTest, WaitsForLittleMoreThanTheLimit) {
+  get_disk().options.latency = {1ms, 1ms};
+  measure_mean_latency(100ms);
+  EXPECT_LT(measure_mean_latency(100ms).count(), 1700);
+}
+
+TEST_P(SingleWriterTest, DoesNotFallAWriteBehindWhileGroupsEndBeforeTheirDeadline) {
+  get_disk().options.latency = {100ms, 100ms};
+  for (int index = 0; index < 50; ++index) append_durably(0, 1000);
+  get_disk().options.latency = {1ms, 1ms};
+  measure_mean_latency(500us);
+  // This batch is queued at once, so the next group starts without the lane.
+  append(0, 64 * kKiB);
+  measure_mean_latency(4ms);
+  EXPECT_LT(measure_mean_latency(20ms).count(), 1700);
+}
+
 class LaneWatermarkTest : public LaneTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IntactAndDamaged, LaneWatermarkTest, testing::Bool());
 

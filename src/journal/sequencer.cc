@@ -43,14 +43,17 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
   Progress progress{.durable_sequence = durable_sequence_,
                     .group_count = group_count_,
                     .active_lane_count = active_lane_count_,
-                    .last_group_bytes = group_bytes_};
+                    .last_group_bytes = group_bytes_,
+                    .is_alone = active_lane_count_ == 1 && lanes_[lane_index].is_active};
   if (queue_.is_writing()) {
-    lanes_[lane_index].is_waiting |= has_mutations;
     const int percent =
         active_lane_count_ == 1 ? kSingleLaneDeadlinePercent : kStagingDeadlinePercent;
-    progress.staging_deadline =
-        lanes_.size() == 1 ? TimePoint::max() : group_start_time_ + group_duration_ * percent / 100;
+    progress.staging_deadline = group_start_time_ + group_duration_ * percent / 100;
+  } else if (is_writer_woken_ && progress.is_alone) {
+    // A batch that missed the starting group would be queued as the whole next one.
+    progress.staging_deadline = TimePoint::max();
   }
+  lanes_[lane_index].is_waiting |= has_mutations && progress.staging_deadline;
   return progress;
 }
 
@@ -142,10 +145,9 @@ Sequencer::Group Sequencer::finish_group(TimePoint now) {
   active_lane_count_ = 0;
   for (LaneState& lane : lanes_) {
     const bool was_waiting = std::exchange(lane.is_waiting, false);
-    if (lane.last_sequence > previous_sequence) ++active_lane_count_;
-    if (was_waiting || lane.last_sequence > previous_sequence) {
-      group.lane_wakeups.push_back(lane.wake);
-    }
+    lane.is_active = lane.last_sequence > previous_sequence;
+    if (lane.is_active) ++active_lane_count_;
+    if (was_waiting || lane.is_active) group.lane_wakeups.push_back(lane.wake);
   }
   return group;
 }

@@ -19,13 +19,15 @@ class Sequencer {
     uint64_t durable_sequence = 0;
     /// The groups that have started.
     uint64_t group_count = 0;
-    /// Set while a group is written: the time shortly before its expected end. A lane that has
-    /// the device to itself has the maximum, and stages when the group has ended.
+    /// Set while a group is written: the time shortly before its expected end. With `is_alone`, it
+    /// is the maximum while a group is about to start.
     std::optional<TimePoint> staging_deadline;
     /// The lanes that had batches in the last durable group, or after it.
     size_t active_lane_count = 0;
     /// The size of the last group that has started.
     uint64_t last_group_bytes = 0;
+    /// The calling lane is the only one in `active_lane_count`.
+    bool is_alone = false;
   };
   struct Group {
     std::vector<SegmentWrite> writes;
@@ -110,6 +112,8 @@ class Sequencer {
     Task wake;
     uint64_t last_sequence = 0;
     bool is_waiting = false;
+    /// It counts in `active_lane_count_`.
+    bool is_active = false;
   };
 
   Group form_group(TimePoint now);
