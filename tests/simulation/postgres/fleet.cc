@@ -220,6 +220,7 @@ SteadyCosts Fleet::measure_steady_costs(Duration duration) {
   const double seconds = (world_.get_time() - start_time) / 1.0s;
   costs.controller_core_count =
       (controller.processor->get_busy_time() - busy_time) / 1.0s / seconds;
+  costs.controller_login_count = controller.outgoing_login_count;
   costs.controller_login_rate = static_cast<double>(controller.outgoing_login_count) / seconds;
   costs.controller_query_rate = static_cast<double>(controller.outgoing_query_count) / seconds;
   for (const auto& [name, stream] : streams_) {

@@ -21,6 +21,8 @@ struct FleetOptions {
 struct SteadyCosts {
   double controller_core_count = 0;
   double controller_login_rate = 0;
+  /// In the whole period, which can be slightly longer than requested.
+  uint64_t controller_login_count = 0;
   double controller_query_rate = 0;
   /// Of the standby that had the most, from all clients.
   double standby_login_rate = 0;

@@ -25,7 +25,7 @@ TEST_F(FleetTest, StaysProtectedWithFewLogins) {
   const SteadyCosts costs = fleet_.measure_steady_costs(130s);
   EXPECT_EQ(costs.unprotected_count, 0);
   EXPECT_LE(costs.controller_login_rate, 2);
-  EXPECT_GE(costs.controller_login_rate, 2 * kStreamCount / 130.0) << "a full check of each";
+  EXPECT_GE(costs.controller_login_count, 2 * kStreamCount) << "a full check of each";
   EXPECT_LE(60 * costs.standby_login_rate, 10);
 }
 
