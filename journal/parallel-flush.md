@@ -238,8 +238,8 @@ commit that is followed by an open transaction's WAL would reach the standbys on
 `SpaceTest.EvictsTheLogsOfOneLaneBeforeAnAppendWaits` compacted 1.6% more than it allows.
 
 **The published runs on 9ea2762 confirm only part of this.** On the real disk, 16 clients rose from 0.79 to 0.84. With 64 clients the ratio was 0.79 to 0.85, and at 40,000 commits/s the p50 was 2.0 to 2.7 times that without a standby and the p99 2.5 to 11 times. That is
-no better than before, and the p50 is worse. Those runs had 1.6 to 5.8% steal time, and were not alternated with the old code. With 64 clients on the 800 µs disk, one run without steal time gave 0.83, against 0.96 above. I do not know why. The
-deadline had moved to 90%, and the journal had other changes.
+no better than before, and the p50 is worse. Those runs had 1.6 to 5.8% steal time, and were not alternated with the old code. With 64 clients on the 800 µs disk, one run without steal time gave 0.83, against 0.96 above. The cause was
+[a regression in the journal](single-writer.md), which also has the later traces.
 
 **What stands in the way** is the two disks. With 16 clients, a commit spends 649 µs on its local flush, and 495 µs in the log host's write and the wait for the previous one; all other steps together take about 110. Both vary, and a commit waits for the
 slower. On the real disk they also delay each other, since it serves one write at a time. Here, a second write in flight could help only on the modelled disks, which have no such limit, so I did not build it.
