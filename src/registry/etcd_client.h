@@ -13,7 +13,7 @@ namespace walwitness::etcd {
 class Client {
  public:
   static constexpr size_t kMaxConcurrentRequests = 64;
-  /// Applies with TLS, where a request needs no connection of its own. etcd permits 250.
+  /// Applies with TLS, where a request needs no connection of its own.
   static constexpr size_t kMaxMultiplexedRequests = 192;
 
   Client(EventLoop& loop, const EtcdOptions& options);

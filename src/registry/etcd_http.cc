@@ -17,6 +17,9 @@ namespace {
 constexpr size_t kMaxResponseBytes = 256 * kMiB;
 constexpr long kMaxIdleConnectionCount = 64;
 constexpr long kMaxIdleSeconds = 30;
+/// curl puts 100 streams on one connection. It then opens a connection for every further request
+/// until a handshake has finished, despite CURLOPT_PIPEWAIT. A new pool opens only one.
+constexpr long kMaxTransfersPerPool = 96;
 
 long count_milliseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
@@ -32,10 +35,15 @@ curl_slist* create_headers(const std::string& token) {
   return token.empty() ? headers : curl_slist_append(headers, ("Authorization: " + token).c_str());
 }
 
+/// Returns HOST:PORT.
+std::string get_authority(const std::string& url) {
+  const size_t begin_index = url.find("//") + 2;
+  return url.substr(begin_index, url.find('/', begin_index) - begin_index);
+}
+
 /// Returns a value of CURLOPT_RESOLVE, with which a new connection waits for no name server.
 curl_slist* create_host_addresses(const std::string& url) {
-  const size_t begin_index = url.find("//") + 2;
-  const std::string authority = url.substr(begin_index, url.find('/', begin_index) - begin_index);
+  const std::string authority = get_authority(url);
   std::string entry;
   for (const SocketAddress& address : get_cached_addresses(authority)) {
     const std::string text = format_address(address);
@@ -118,7 +126,7 @@ HttpClient::~HttpClient() {
   curl_multi_wakeup(multi_);
   thread_.join();
   transfers_.clear();
-  connection_pool_.reset();
+  connection_pools_.clear();
   curl_multi_cleanup(multi_);
   curl_global_cleanup();
 }
@@ -184,6 +192,16 @@ void HttpClient::add_transfer(RequestId request_id, HttpRequest request, bool is
   curl_multi_add_handle(multi_, handle);
 }
 
+std::shared_ptr<CURLSH> HttpClient::choose_connection_pool(const std::string& url) {
+  ConnectionPools& pools = connection_pools_[get_authority(url)];
+  for (const std::shared_ptr<CURLSH>& pool : pools) {
+    if (pool.use_count() <= kMaxTransfersPerPool) return pool;
+  }
+  pools.emplace_back(curl_share_init(), curl_share_cleanup);
+  curl_share_setopt(pools.back().get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_CONNECT);
+  return pools.back();
+}
+
 void HttpClient::set_connection_options(Transfer& transfer) {
   CURL* handle = transfer.handle;
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
@@ -195,12 +213,8 @@ void HttpClient::set_connection_options(Transfer& transfer) {
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
     curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);
   } else {
-    if (!connection_pool_) {
-      connection_pool_.reset(curl_share_init(), curl_share_cleanup);
-      curl_share_setopt(connection_pool_.get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_CONNECT);
-    }
-    transfer.connection_pool = connection_pool_;
-    curl_easy_setopt(handle, CURLOPT_SHARE, connection_pool_.get());
+    transfer.connection_pool = choose_connection_pool(transfer.request.url);
+    curl_easy_setopt(handle, CURLOPT_SHARE, transfer.connection_pool.get());
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_2TLS));
     curl_easy_setopt(handle, CURLOPT_PIPEWAIT, static_cast<long>(tls_.has_value()));
   }
@@ -244,9 +258,11 @@ void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
         result == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
         transfer->error_text[0] != '\0' ? transfer->error_text : curl_easy_strerror(result)};
   }
-  if (response.was_sent && (response.error || response.status >= 500) &&
-      (transfer->is_streaming || transfer->connection_pool == connection_pool_)) {
-    connection_pool_.reset();
+  if (response.was_sent && (response.error || response.status >= 500)) {
+    ConnectionPools& pools = connection_pools_[get_authority(transfer->request.url)];
+    if (transfer->is_streaming || std::ranges::count(pools, transfer->connection_pool) > 0) {
+      pools.clear();
+    }
   }
   const RequestId request_id = transfer->request_id;
   transfers_.erase(request_id);

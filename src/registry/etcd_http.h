@@ -33,9 +33,9 @@ struct HttpResponse {
 };
 
 /// Makes concurrent POST requests on one background thread. Methods and handlers run on the loop's
-/// thread, and a handler may cancel its request or destroy the client. With TLS, the requests to
-/// one server share a connection of HTTP/2, so that a burst needs no handshakes. Each stream of
-/// lines has a connection of its own.
+/// thread, and a handler may cancel its request or destroy the client. With TLS, up to 96
+/// requests to one server share a connection of HTTP/2, so that a burst needs few handshakes. Each
+/// stream of lines has a connection of its own.
 class HttpClient {
  public:
   using RequestId = uint64_t;
@@ -56,11 +56,14 @@ class HttpClient {
 
  private:
   struct Transfer;
+  /// Each transfer holds a reference to its pool.
+  using ConnectionPools = std::vector<std::shared_ptr<CURLSH>>;
 
   /// Runs `command` on the background thread, as do all methods below it.
   void post_command(Task command);
   void run_transfers(const std::stop_token& stop_token);
   void add_transfer(RequestId request_id, HttpRequest request, bool is_streaming);
+  std::shared_ptr<CURLSH> choose_connection_pool(const std::string& url);
   void set_connection_options(Transfer& transfer);
   bool receive_body(Transfer& transfer, std::string_view data);
   void finish_transfer(CURL* handle, CURLcode result);
@@ -75,9 +78,9 @@ class HttpClient {
 
   CURLM* multi_ = nullptr;
   std::map<RequestId, std::unique_ptr<Transfer>> transfers_;
-  /// Is replaced when a request fails on one of its connections: they may be silently dead, or lead
-  /// through a load balancer to the member that failed. May be nullptr.
-  std::shared_ptr<CURLSH> connection_pool_;
+  /// By HOST:PORT. A server's pools are replaced when a request fails on one of their connections:
+  /// they may be silently dead, or lead through a load balancer to the member that failed.
+  std::map<std::string, ConnectionPools> connection_pools_;
 
   Lifetime lifetime_;
   std::jthread thread_;

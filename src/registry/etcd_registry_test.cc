@@ -401,6 +401,28 @@ TEST_F(EtcdTest, FindsADeadMemberThatNoUrlNames) {
   wait_for_reachable(2);
 }
 
+TEST_F(EtcdTest, BurstOfWritesOverTlsOpensFewConnections) {
+  TestCertificates certificates;
+  const TlsFiles client_files = certificates.create_files("controller:leader");
+  start_cluster(1, certificates.create_files("etcd:member"), client_files);
+  FaultyProxy proxy(*loop_, cluster_->get_urls()[0]);
+  const std::string url = "https" + proxy.get_url().substr(std::string_view("http").size());
+  const auto registry = get_value(create_etcd_registry(*loop_, {{url}, client_files, 60s, false}));
+  wait_until_readable(*registry);
+  // Keeps every request that the client starts in flight.
+  cluster_->pause_member(0);
+  size_t written_count = 0;
+  for (size_t index = 0; index < 400; ++index) {
+    registry->write({fmt::format("key{}", index), "value"}, [&](const Result<int64_t>& revision) {
+      written_count += revision.has_value();
+    });
+  }
+  ASSERT_TRUE(run_until(*loop_, [&] { return proxy.get_connection_count() > 1; }));
+  cluster_->resume_member(0);
+  ASSERT_TRUE(run_until(*loop_, [&] { return written_count == 400; }));
+  EXPECT_LE(proxy.get_connection_count(), 3);
+}
+
 TEST_F(EtcdTest, GeneratedCertificatesServeMembersPeersAndClients) {
   TestCertificates certificates;
   const TlsFiles client_files = certificates.create_files(

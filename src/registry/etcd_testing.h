@@ -68,6 +68,7 @@ class TestCluster {
     ::kill(members_[index]->get_pid(), SIGSTOP);
     ::waitpid(members_[index]->get_pid(), nullptr, WUNTRACED);
   }
+  void resume_member(size_t index) { ::kill(members_[index]->get_pid(), SIGCONT); }
   void delete_member_data(size_t index) {
     std::filesystem::remove_all(directory_.get_path(fmt::format("m{}", index)));
   }
