@@ -24,6 +24,9 @@ constexpr size_t kSpreadTickCount = 30;
 constexpr size_t kMinStartCount = 8;
 /// The full checks that may run at once. All replicas are then checked in about 15 s.
 constexpr size_t kMinFullCheckCount = 32;
+/// With this many recent claims, only the scheduler's minimum of full checks runs. The promotions
+/// of an evacuation need the same machines, and the scheduler does not know of them.
+constexpr size_t kMassClaimCount = 16;
 constexpr size_t kReplicasPerFullCheck = 25;
 /// With the default failure timeout, a suspicion leads to a claim within this time.
 constexpr Duration kDeferralDuration = seconds(2);
@@ -156,9 +159,11 @@ void ReadinessMonitor::start_due_rounds() {
   std::vector<ReplicaMonitor*> due_replicas;
   size_t replica_count = 0;
   size_t first_contact_count = 0;
+  size_t claim_count = 0;
   const TimePoint now = get_time();
   for (auto& [stream, state] : streams_) {
     replica_count += state.replicas.size();
+    claim_count += state.claim_time && now - *state.claim_time < ReplicaMonitor::kCheckInterval;
     // A check would compete with the reconfiguration, whose term voids its result.
     if (state.claim_time || now < state.resume_time) continue;
     for (auto& [name, replica] : state.replicas) {
@@ -168,8 +173,9 @@ void ReadinessMonitor::start_due_rounds() {
       due_replicas.push_back(&replica);
     }
   }
-  replica_environment_.scheduler.set_max_count(
-      WorkClass::kCheck, std::max(kMinFullCheckCount, replica_count / kReplicasPerFullCheck));
+  const size_t check_count = std::max(kMinFullCheckCount, replica_count / kReplicasPerFullCheck);
+  replica_environment_.scheduler.set_max_count(WorkClass::kCheck,
+                                               claim_count < kMassClaimCount ? check_count : 0);
   std::ranges::stable_sort(due_replicas, {}, &ReplicaMonitor::get_due_time);
   due_replicas.resize(
       std::min(due_replicas.size(), std::max(kMinStartCount, replica_count / kSpreadTickCount)));
