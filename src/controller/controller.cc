@@ -21,8 +21,8 @@ SchedulerLimits make_scheduler_limits(size_t max_reconfiguration_count) {
   const size_t min_count = std::min<size_t>(2, max_reconfiguration_count);
   return {{{.total = {0, max_reconfiguration_count},
             .per_machine = {0, Scheduler::kMaxPromotionsPerMachine}},
-           // Below the 20 promotions that a machine runs while more are waiting.
-           {.total = {min_count, max_reconfiguration_count}, .per_machine = {2, 16}},
+           // An addition of a witness runs a full check on the machine of a serving primary.
+           {.total = {min_count, max_reconfiguration_count}, .per_machine = {2, 8}},
            // Planned moves copy log.
            {.total = {2, 8}, .per_machine = {2, 8}},
            // A full check makes three logins, and starts two clients on the standby. The

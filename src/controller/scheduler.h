@@ -39,7 +39,7 @@ using SchedulerLimits = std::array<ClassLimits, kWorkClassCount>;
 class Scheduler {
  public:
   /// journal/control-plane.md has the reason.
-  static constexpr size_t kMaxPromotionsPerMachine = 40;
+  static constexpr size_t kMaxPromotionsPerMachine = 80;
 
   /// A request to start, and then the permission to run. Its destruction ends both. It must not
   /// outlive the scheduler.
