@@ -30,6 +30,8 @@ struct Supervision {
   LoadBalancer load_balancer{5 * times.failure_timeout};
   DiskMonitor disk_monitor{times, cluster};
   TermStarts term_starts{times.setup_timeout};
+  /// By machine: the last FailureDetector::get_late_answer_time of its primaries.
+  std::map<std::string, TimePoint> late_answer_times;
   /// The primaries that got their first routine probe in this tick.
   size_t first_contact_count = 0;
   /// A standby observes like the leader, and changes nothing.

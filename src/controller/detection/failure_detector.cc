@@ -46,6 +46,11 @@ void FailureDetector::record_report(TimePoint request_time, const StreamStatus* 
       report.is_sealed = status->term == term_ && status->role == WitnessRole::kSealed;
     }
   }
+  const bool has_silence_ended =
+      has_primary_connected_ && report_->primary_silence >= times_.suspicion_timeout &&
+      report.is_primary_connected && report.primary_silence < times_.suspicion_timeout;
+  late_answer_time_ =
+      has_silence_ended ? std::optional(request_time - report.primary_silence) : std::nullopt;
   has_primary_connected_ |= report.state == WitnessState::kServing && report.is_primary_connected;
   // A witness that was paused or down has to be observed afresh.
   const bool is_continuous = report_ && request_time - report_->request_time < times_.probe_timeout;
@@ -169,6 +174,13 @@ bool FailureDetector::is_setup_running(TimePoint now) const {
          (report_->primary_silence < timeout || now - progress_time_ < timeout);
 }
 
+bool FailureDetector::is_machine_overloaded() const {
+  const TimePoint silence_time = report_->request_time - report_->primary_silence;
+  return probe_->state == PrimaryState::kSilent &&
+         report_->primary_silence < times_.setup_timeout &&
+         late_neighbor_time_ > silence_time + times_.suspicion_timeout;
+}
+
 Diagnosis FailureDetector::diagnose_silent_host() const {
   switch (probe_->state) {
     case PrimaryState::kServing:
@@ -194,7 +206,7 @@ Diagnosis FailureDetector::diagnose_serving_witness(TimePoint now) const {
   switch (probe_->state) {
     case PrimaryState::kRefusing:
     case PrimaryState::kSilent:
-      if (now - probe_->state_time < times_.probe_timeout) return {};
+      if (now - probe_->state_time < times_.probe_timeout || is_machine_overloaded()) return {};
       return {Cause::kPrimaryFailed, probe_->state == PrimaryState::kSilent};
     case PrimaryState::kNotServing:
       if (probe_->request_time - probe_->state_time < times_.failure_timeout) return {};

@@ -65,6 +65,12 @@ class FailureDetector {
   /// times unless a primary that is being set up on that machine has just answered.
   void mark_term_new(size_t other_term_count, bool is_machine_answering);
   Duration get_probe_timeout() const;
+  /// Tells when a primary on the same machine last ended a silence. If this primary was already
+  /// silent then, its machine is overloaded and not lost, and it gets setup_timeout to answer.
+  void record_late_neighbor(TimePoint answer_time) { late_neighbor_time_ = answer_time; }
+  /// Returns when the witness heard the primary, if the last report has ended a silence of at least
+  /// suspicion_timeout.
+  std::optional<TimePoint> get_late_answer_time() const { return late_answer_time_; }
 
   /// `status` is nullptr if the host did not list the stream.
   void record_report(TimePoint request_time, const StreamStatus* status);
@@ -116,6 +122,7 @@ class FailureDetector {
   PrimaryState classify_primary(const Result<DatabaseStatus>& status) const;
   Duration get_setup_timeout() const;
   bool is_setup_running(TimePoint now) const;
+  bool is_machine_overloaded() const;
   Diagnosis diagnose_silent_host() const;
   Diagnosis diagnose_serving_witness(TimePoint now) const;
   Diagnosis diagnose_running_primary() const;
@@ -134,6 +141,8 @@ class FailureDetector {
   /// Request time of the last probe that found the primary advancing towards its term.
   TimePoint progress_time_;
   bool has_primary_connected_ = false;
+  std::optional<TimePoint> late_answer_time_;
+  TimePoint late_neighbor_time_;
   /// Since when the witness has been missing a primary that serves and answers probes.
   std::optional<TimePoint> link_suspicion_time_;
 };

@@ -15,6 +15,8 @@ namespace {
 constexpr int kMaxIneffectiveTermCount = 3;
 /// A command that has written a new stream still has to read the registry and place it.
 constexpr int kUnclaimedTimeoutFactor = 5;
+/// The running failovers from which on ReconfigurationRequest::is_mass_failover is set.
+constexpr size_t kMassFailoverCount = 16;
 
 bool keeps_running_primary(std::optional<Cause> cause) {
   return cause == Cause::kLinkFailed || cause == Cause::kNotServing;
@@ -120,6 +122,10 @@ void StreamSupervisor::update_setup_load(const Configuration& active) {
                           starts.is_machine_answering(active.primary, get_time()));
 }
 
+TimePoint& StreamSupervisor::get_late_answer_time(const Member& primary) {
+  return supervision_.late_answer_times[std::string(get_machine_name(primary.address))];
+}
+
 void StreamSupervisor::restart_observation(const StoredStream& stream) {
   detector_ = FailureDetector(supervision_.times, stream.record.active, get_time());
   witness_policy_.restart_observation(stream.record, get_time());
@@ -132,7 +138,13 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
                                      TimePoint request_time, const StreamStatus* status) {
   follow_record(stream);
   witness_policy_.get_monitor().record_report(stream.record.active, host, request_time, status);
-  if (host == leading_witness_.name) detector_.record_report(request_time, status);
+  if (host == leading_witness_.name) {
+    detector_.record_report(request_time, status);
+    if (const std::optional<TimePoint> time = detector_.get_late_answer_time()) {
+      TimePoint& machine_time = get_late_answer_time(stream.record.active.primary);
+      machine_time = std::max(machine_time, *time);
+    }
+  }
   if (status && status->is_primary_connected &&
       status->primary_silence < supervision_.times.failure_timeout) {
     supervision_.term_starts.record_answer(stream.record.active, request_time);
@@ -242,6 +254,7 @@ bool StreamSupervisor::handle_promotion_requests(const StoredStream& stream) {
 void StreamSupervisor::handle_failures(const StoredStream& stream, HostContact host) {
   const Configuration& active = stream.record.active;
   update_setup_load(active);
+  detector_.record_late_neighbor(get_late_answer_time(active.primary));
   const bool is_committing =
       witness_policy_.get_monitor().has_healthy_witness(get_time(), leading_witness_.name);
   Diagnosis diagnosis = is_committing ? Diagnosis{} : detector_.diagnose(get_time(), host);
@@ -457,6 +470,8 @@ void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnos
   for (const Member& replica : active.replicas) {
     if (ticket_->should_avoid(replica.address)) request.busy_nodes.insert(replica.name);
   }
+  request.is_mass_failover =
+      supervision_.scheduler.count_running(WorkClass::kFailover) >= kMassFailoverCount;
 
   reconfiguration_ = std::make_unique<Reconfiguration>(
       supervision_.context, supervision_.cluster, stream, std::move(request),

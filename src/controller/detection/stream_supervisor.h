@@ -30,6 +30,8 @@ class StreamSupervisor {
   void follow_record(const StoredStream& stream);
   /// Tells the detector of a new term how many others load its primary's machine.
   void update_setup_load(const Configuration& active);
+  /// Returns the entry of the primary's machine in Supervision::late_answer_times.
+  TimePoint& get_late_answer_time(const Member& primary);
   /// Logs a term that a command or another controller has activated.
   void log_activation(const StreamRecord& record);
   void replace_abandoned_claim(const StoredStream& stream);

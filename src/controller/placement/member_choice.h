@@ -57,6 +57,9 @@ struct ReconfigurationRequest {
   std::set<std::string> avoided_nodes;
   /// Replicas whose machines run other promotions. An otherwise equal replica is preferred.
   std::set<std::string> busy_nodes;
+  /// So many failovers run that a readiness check would delay them all. A candidate that has passed
+  /// the periodic check with another log host is then promoted without one.
+  bool is_mass_failover = false;
   /// Offloaded log counts as retained only on a host that can read its object store.
   bool requires_readable_log = false;
   /// Ends before the claim, and copies no log.

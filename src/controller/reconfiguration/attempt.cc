@@ -330,12 +330,14 @@ bool Attempt::is_veto_possible() const {
   return request_.is_primary_running && choice_.primary.name != base_.primary.name;
 }
 
-/// Returns true if the leading controller's last periodic check has passed with these members.
+/// Returns true if the leading controller's last periodic check has passed with these members, or
+/// in a mass failover with this primary.
 bool Attempt::was_choice_ready() const {
   const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
   const ReplicaReadiness* readiness =
       witness ? find_replica_readiness(*witness, choice_.primary.name) : nullptr;
-  return readiness && readiness->problem.empty() && readiness->log_host == choice_.witness.name;
+  return readiness && readiness->problem.empty() &&
+         (readiness->log_host == choice_.witness.name || request_.is_mass_failover);
 }
 
 /// Returns one usable host of each zone but the chosen witness's.

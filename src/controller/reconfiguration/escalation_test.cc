@@ -137,6 +137,28 @@ class EscalationTest : public testing::TestWithParam<ErrorCode> {
 INSTANTIATE_TEST_SUITE_P(RefusingAndSilent, EscalationTest,
                          testing::Values(ErrorCode::kUnavailable, ErrorCode::kTimeout));
 
+TEST_P(EscalationTest, MassFailoverChecksOnlyAReplicaWithoutAPassingFinding) {
+  stop_primary();
+  const StreamRecord first_record = record_;
+  node_problems_["east"] = "only a new check finds this";
+  const auto fail_over = [&](bool is_mass_failover) {
+    record_ = first_record;
+    ReconfigurationRequest request =
+        make_recovery_request(record_, Cause::kPrimaryFailed, true).value();
+    request.is_mass_failover = is_mass_failover;
+    return reconfigure(request).value().primary.name;
+  };
+  EXPECT_EQ(fail_over(true), "west");
+
+  StreamStatus& witness = **snapshot_.witnesses.at("host-home-0");
+  witness.readiness.emplace();
+  for (const char* name : {"east", "west"}) {
+    witness.readiness->replicas.push_back({.name = name, .log_host = "host-that-was-lost"});
+  }
+  EXPECT_EQ(fail_over(false), "west");
+  EXPECT_EQ(fail_over(true), "east");
+}
+
 TEST_P(EscalationTest, FailoverSkipsAnUnreadyReplicaWithoutAClaim) {
   stop_primary();
   node_problems_["east"] = "bad configuration file";
