@@ -14,6 +14,8 @@ namespace {
 
 /// Applies while no session reports new log, and after a failure. Otherwise each tick asks.
 constexpr Duration kIdleQueryInterval = std::chrono::milliseconds(500);
+/// Each query after a failure is a login. While failures continue, the interval grows to this.
+constexpr Duration kMaxRetryInterval = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -58,7 +60,8 @@ void SlotOwnership::check_replica_position(const Member& replica, TimePoint now)
     return handle_answer(replica.name, make_error(ErrorCode::kTimeout, "no answer within {}",
                                                   format_duration(kSessionTimeout)));
   }
-  const bool is_due = now - query.request_time >= kIdleQueryInterval;
+  const bool is_due = now - query.request_time >=
+                      std::clamp(query.retry_interval, kIdleQueryInterval, kMaxRetryInterval);
   if (!is_new && !is_due && !(has_unchecked_position && query.connection)) return;
 
   AdapterStream& stream = cluster_.get_stream();
@@ -103,8 +106,10 @@ void SlotOwnership::handle_answer(const std::string& replica, const Result<Lsn>&
       log_warning("stream {}: slot {} does not advance until the node at {} reports its log: {}",
                   cluster_.get_name(), replica, query.address, query.last_failure);
     }
+    query.retry_interval += kIdleQueryInterval / 4;
     return query.connection.reset();
   }
+  query.retry_interval = {};
   query.last_failure.clear();
   query.answer_time = cluster_.get_stream().get_loop().get_time();
   const std::vector<StandbySession*> sessions = list_sessions(replica);

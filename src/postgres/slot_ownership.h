@@ -32,6 +32,7 @@ class SlotOwnership {
     TimePoint request_time;
     TimePoint answer_time;
     std::string last_failure;
+    Duration retry_interval{};
     /// The node's last answer was that it is starting.
     bool is_starting = false;
   };
