@@ -19,6 +19,7 @@ constexpr size_t kPortLine = 3;
 constexpr size_t kSocketDirectoryLine = 4;
 constexpr size_t kHostLine = 5;
 constexpr size_t kStatusLine = 7;
+constexpr auto kRecentWriteAge = std::chrono::seconds(2);
 
 std::string format_local_address(const std::string& host, const std::string& port) {
   if (host.empty()) return "";
@@ -144,8 +145,14 @@ std::string find_replayed_file(const LockFile& lock_file) {
   const std::string& file = activity.replayed_file;
   const std::optional<Lsn>& lsn = activity.received_lsn;
   std::error_code error;
-  const uint64_t segment_bytes =
-      std::filesystem::file_size(fmt::format("/proc/{}/cwd/pg_wal/{}", lock_file.pid, file), error);
+  const std::filesystem::path path = fmt::format("/proc/{}/cwd/pg_wal/{}", lock_file.pid, file);
+  // A receiver starts at the segment's start, and shows no position while it repeats replayed WAL.
+  const auto write_time = std::filesystem::last_write_time(path, error);
+  if (!error && activity.has_receiver &&
+      std::chrono::abs(std::chrono::file_clock::now() - write_time) < kRecentWriteAge) {
+    return "";
+  }
+  const uint64_t segment_bytes = std::filesystem::file_size(path, error);
   if (error || segment_bytes == 0 || !lsn) return file;
   // The first 8 digits are the timeline.
   return file.ends_with(get_segment_file_name(0, *lsn, segment_bytes).substr(8)) ? "" : file;

@@ -51,7 +51,7 @@ ServerActivity read_server_activity(const LockFile& lock_file);
 
 /// Returns the WAL file that a starting server replays or waits for, or an empty string if its
 /// process title does not show one. It is also empty while the server streams into that file,
-/// because a long transaction on the primary can keep a current standby from opening.
+/// because a slow log host, or a long transaction on the primary, can keep a standby from opening.
 std::string find_replayed_file(const LockFile& lock_file);
 
 }  // namespace walwitness::postgres
