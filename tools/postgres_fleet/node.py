@@ -32,6 +32,7 @@ ACTIONS: dict[str, tuple[Callable[..., None], dict[str, object]]] = {
         {"label": str, "concurrency": 32, "witnesses": int},
     ),
     "evacuate": (operations.evacuate_streams, {"label": str, "flags": str}),
+    "list-dropped-transactions": (services.list_dropped_transactions, {}),
     "discard-lost-commits": (services.discard_lost_commits, {}),
     "wait": (operations.wait_until_healthy, {"timeout_seconds": 60.0}),
     "record-status": (operations.record_status, {"seconds": 60.0}),

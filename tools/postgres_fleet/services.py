@@ -1,5 +1,6 @@
 """Starts and stops the services of one machine."""
 
+import json
 import os
 import signal
 import subprocess
@@ -102,17 +103,20 @@ def start_services(machine: Machine, capacity: str, tmpfs_directory: Path, cpu_l
         machine.start_process(f"agent-{database.name}", command, environment, "postgres")
 
 
-def discard_lost_commits(machine: Machine) -> None:
-    """Rejoins this machine's nodes whose agents refuse that because of dropped commits."""
+def run_on_refused_nodes(machine: Machine, action: str, flags: list[str]) -> list[str]:
+    """Runs 'walwitness postgres ACTION' for each node whose agent refuses to discard commits.
+
+    Returns the outputs, and exits if a command has failed without any.
+    """
 
     def is_refused(database: Database) -> bool:
         lines = (machine.log_directory / f"agent-{database.name}.log").read_text().splitlines()
         return any("--discard-lost-commits" in line for line in lines[-2:])
 
-    def run_rejoin(database: Database) -> subprocess.CompletedProcess[str]:
+    def run_command(database: Database) -> subprocess.CompletedProcess[str]:
         stream = format_stream_name(database.stream_index)
-        command = ["walwitness", "postgres", "rejoin", stream, database.name, "--no-start"]
-        command += ["--discard-lost-commits", f"--bin-directory={machine.postgres_directory}"]
+        command = ["walwitness", "postgres", action, stream, database.name, *flags]
+        command += [f"--bin-directory={machine.postgres_directory}"]
         command += [f"--data-directory={machine.get_data_directory(database)}"]
         environment = dict(os.environ) | get_agent_environment(machine, database)
         return subprocess.run(
@@ -120,12 +124,30 @@ def discard_lost_commits(machine: Machine) -> None:
         )
 
     with ThreadPoolExecutor(8) as executor:
-        results = list(executor.map(run_rejoin, filter(is_refused, machine.list_databases())))
-    errors = [result.stderr[-400:] for result in results if result.returncode != 0]
+        results = list(executor.map(run_command, filter(is_refused, machine.list_databases())))
+    errors = [r.stderr[-400:] for r in results if r.returncode != 0 and not r.stdout]
     if results:
         print(f"node_count={len(results)} error_count={len(errors)}")
     if errors:
         raise SystemExit(errors[0])
+    return [result.stdout for result in results]
+
+
+def list_dropped_transactions(machine: Machine) -> None:
+    """Appends the dropped transactions of the nodes that refuse to rejoin to dropped.log."""
+    if not (outputs := run_on_refused_nodes(machine, "dropped-transactions", ["--json"])):
+        return
+    with open(machine.log_directory / "dropped.log", "a") as file:
+        file.writelines(outputs)
+    listings = [json.loads(output) for output in outputs]
+    counts = [len(listing["records"]) for listing in listings]
+    incomplete_count = sum(not listing["is_complete"] for listing in listings)
+    print(f"record_count={sum(counts)} empty_count={counts.count(0)} {incomplete_count=}")
+
+
+def discard_lost_commits(machine: Machine) -> None:
+    """Rejoins this machine's nodes whose agents refuse that because of dropped commits."""
+    run_on_refused_nodes(machine, "rejoin", ["--no-start", "--discard-lost-commits"])
 
 
 def signal_services(machine: Machine, signal_name: str, only: str) -> None:
