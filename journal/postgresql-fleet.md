@@ -423,3 +423,10 @@ still retransmitted may have reached them; `dropped-transactions` was not run. A
 1. **The leader's requests to etcd during 400 failovers.** In two of nine runs they stalled until it lost its lease. The cause was not traced; bursts of new connections accompany it.
 2. **The full check inside a failover,** when the witness has no matching finding. It takes 2 to 6 s on saturated machines, although it only orders the candidates.
 3. **The slowest machine,** in every other case, and the 3.9 s of `evacuate`'s survey.
+
+## The fourth run of 400
+
+### Question
+
+The third run's logs and a local reproduction name causes for the lost lease, the full checks inside failovers and the replaced healthy primaries. Do the changes remove them on 400 clusters, which limits
+per machine suit promotions and additions of witnesses, and did the 334 refused former primaries have commits beyond the fork? Saturated database machines with steal time exist only on separate machines, so these are the 44 of the first run.
