@@ -93,7 +93,7 @@ etcd's transactions cannot combine the claims of several streams, because the se
 
 | Limit | Reason |
 |---|---|
-| 40 failovers per machine | 40 promotions and 40 repointings at once saturated 8 cores for 4 s, and ran into the timeouts of 3 and 4 s. A stream counts on the machines of all its replicas, because the candidate is chosen later. No other value was tried |
+| 40 failovers per machine | 40 promotions and 40 repointings at once saturated 8 cores for 4 s, and ran into the timeouts of 3 and 4 s. A stream counts on the machines of all its replicas, because the candidate is chosen later. No other value was tried then. The limit is now [80, of which 40 start at once](postgresql-fleet.md#the-fourth-run-of-400) |
 | 4 checks per machine, 32 in all | A check takes 0.5 s at 30 ms, so 800 take about 15 s and 0.3 cores. A fixed 32 could not keep up with 8,000 standbys, hence one per 25 |
 | A minimum for each class | Failovers that can never succeed would otherwise stop all checks |
 

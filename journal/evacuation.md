@@ -121,4 +121,4 @@ The simulator charges the round trips and CPU time of logins and queries, and dr
 
 ## Fewer full checks during many claims
 
-Commit 6dedb8cc, which the next one reverts, runs 4 full checks instead of 32 while at least 16 streams have fresh claims. The simulator showed no difference, and it has not run on a real fleet.
+The leader runs 4 full checks instead of 32 while at least 16 streams have fresh claims. The simulator showed no difference. The [fourth run of 400](postgresql-fleet.md#the-fourth-run-of-400) had it, but not alone.

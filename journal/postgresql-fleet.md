@@ -1,7 +1,7 @@
 # The fleet with PostgreSQL
 
 The first part measures release 0.3.0, and the [second](#after-the-redesign) the [redesigned control plane](control-plane.md). The
-[last](#the-third-run-of-400) has the current figures.
+[last](#the-fifth-run-of-400) has the current figures.
 
 ## Question
 
@@ -426,7 +426,64 @@ still retransmitted may have reached them; `dropped-transactions` was not run. A
 
 ## The fourth run of 400
 
+### What the third run's logs showed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The leader lost its lease | etcd answered other clients in 0.1 s, and logged hundreds of unfinished handshakes. curl puts 100 streams on a connection. With 192 requests in flight, it opened a connection for each further one, despite `CURLOPT_PIPEWAIT`, all on the thread that also renews the lease | A new pool of connections for each 96 requests to a member. A failure discards only that member's pools |
+| 72 failovers with two witnesses ran the full check | Not the two witnesses. `host-east-2` and `host-west-2` had acknowledged slowly 4 minutes earlier, which caps a host's write rate for 10 minutes. They got 48 streams instead of about 133, and a failover to another host than the checked one repeated the check | From 16 running failovers on, a passing finding with any host suffices. A standby without one is still checked |
+| 15 healthy primaries were replaced | 13 were on one machine, whose CPU and steal time summed to 97%. With two witnesses, up to 16 additions ran their full checks there at once, beside the periodic ones: 35 to 90 logins/s. The other two were on a machine with 50% steal that served rewinds | 8 repairs per machine. A silent primary gets 4 s if another on its machine ends a silence of 0.3 s after its own began. A lost machine cannot give that evidence |
+
+A local burst of 400 conditional writes to three members reproduced the first row. One run each, at load averages of 90 and 200:
+
+| | Before | After |
+|---|---|---|
+| Descriptors afterwards (the idle pool keeps at most 64 connections) | 77 | 20 |
+| The client's CPU time | 1.8 s | 0.2 s |
+| The slowest renewal of a lease of 2 s | 1.7 s | 0.4 s |
+| The client's CPU time if etcd also pauses for 0.6 s, in three bursts | 0.3 to 4.6 s | 0.3 to 0.6 s |
+
+A separate client for the lease was rejected. It would have hidden the cause, which also delayed the claims by seconds, and the renewals are what tells a standby controller's client that its member is dead.
+
 ### Question
 
 The third run's logs and a local reproduction name causes for the lost lease, the full checks inside failovers and the replaced healthy primaries. Do the changes remove them on 400 clusters, which limits
 per machine suit promotions and additions of witnesses, and did the 334 refused former primaries have commits beyond the fork? Saturated database machines with steal time exist only on separate machines, so these are the 44 of the first run.
+
+### Results
+
+The run took 120 core-hours, and no machine was replaced. It had the changes above, and the limit of 4 full checks during 16 or more claims (6dedb8cc); they were measured only together. Steal time was lower than in the
+third run, which explains an unknown part of the gain. Only the limits below were varied, in one build. No run is omitted.
+
+|All 400 are lost|Promotions at once per machine|First commits, 50%/90%/all (s)|Standbys' machines: CPU, highest steal (%)|
+|---|---|---|---|
+|One witness|20|2.7/4.9/5.6|60, 23|
+|And the leader frozen after 2.2 s|20|2.5/6.7/7.5|54, 28|
+|Two witnesses|20|3.2/5.5/7.0|59, 37|
+|Same|40|3.2/3.6/**4.2**|68, 30|
+|One witness; busy loops take 5 of one machine's 8 vCPUs|20|3.6/6.0/8.0|56, 13|
+|Same|40|3.4/4.1/**5.2**|63, 34|
+|One witness, 30,000 commits/s|40|4.1/5.0/**5.5**|64, 45|
+
+The second wave began only when the first had notified every node, so the machines idled in between. All 40 at once became the default. The first redesign had rejected that, when a promotion
+cost more and a new primary had no allowance for load. No failover ran the full check, and no healthy primary was replaced.
+
+|Other work|Seconds|
+|---|---|
+|400 switchovers to `home`, 20 per machine|12.2, 11.0, 10.6, 13.0 and 12.1; with two witnesses 23.2, while 25 nodes were still being repaired|
+|The same with 32 (two witnesses) and 40 per machine|12.8 and 11.3, so the limit stays|
+|400 switchovers from `home`|11.4|
+|A failure domain with 160 primaries, two witnesses, the leader elsewhere|5.2|
+|`evacuate` after the site's loss, 20 per machine|9.6|
+|Attach, 100 at a time|47|
+
+**The refused former primaries do have commits.** After a partition of 30 s, 166 refused. Of the 151 lists that were kept, each had a commit, 207 in all. 89 of those were made when the partition ended, so the clients' kernels had
+retransmitted the inserts; 50 nodes had no other. None of those 89 was acknowledged. One further list was incomplete, because its last record, a page image, ran into an unwritten page.
+14 of 6,435,343 acknowledged inserts were missing, all acknowledged in the site's last 0.1 s.
+
+Two new faults appeared:
+
+- **25 rewound nodes did not open within 2 minutes.** One log host had 55% steal, and sent 2 to 9 MB/s to all its readers. `IoBudget` allows the bytes of 0.5 ms in flight, which is one read, so its minimum rate probably depends on a read's latency; that was not traced or changed.
+  The host also made up to 85 logins/s, as it asked each starting standby for its position twice a second. A WAL receiver shows no position while it repeats its segment's prefix, so the agents restarted
+  the nodes every 20 s, from the segment's start, and then took base backups. The agent now takes the receiver's writes for progress, and the host's interval grows to 2 s.
+- **The leader lost its lease once, during switchovers, and no controller led for 3 s.** etcd's own leader was on a machine with 60 to 73% steal, where the standby controller's logins took as much CPU time as etcd. The switchovers, which need no controller, took 12.1 s.
