@@ -240,7 +240,11 @@ void Recovery::start_streaming() {
   connection_->start_copy(
       fmt::format("START_REPLICATION {}{} TIMELINE {}", slot.empty() ? "" : "SLOT " + slot + " ",
                   postgres::format_lsn(get_segment_lsn(server_.position.lsn)), receive_timeline_),
-      {.on_started = [this] { send_status(); },
+      {.on_started =
+           [this] {
+             message_wal_.clear();
+             send_status();
+           },
        .on_wal = std::bind_front(&Recovery::handle_wal, this),
        .on_message = std::bind_front(&Recovery::handle_keepalive, this),
        .on_done = on_done});
@@ -252,10 +256,13 @@ void Recovery::handle_keepalive(std::string_view body) {
 }
 
 void Recovery::handle_wal(const postgres::WalData& wal) {
+  message_wal_ += wal.data.view();
+  if (wal.remaining_bytes > 0) return;
   silence_timer_->start(kReceiverTimeout);
   sqlstate_.clear();
-  wal_.write_bytes(receive_timeline_, wal.begin_lsn, wal.data.view());
   write_lsn_ = wal.begin_lsn + wal.data.size();
+  wal_.write_bytes(receive_timeline_, Lsn{write_lsn_.value - message_wal_.size()}, message_wal_);
+  message_wal_.clear();
   receive_lsn_ = std::max(receive_lsn_, write_lsn_);
   send_status();
   server_.wake_senders();

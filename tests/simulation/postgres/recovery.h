@@ -74,6 +74,8 @@ class Recovery {
   Lsn receive_lsn_;
   /// The end of what the running receiver has written.
   Lsn write_lsn_;
+  /// The first parts of a message, which libpq returns only as a whole.
+  std::string message_wal_;
   std::string sqlstate_;
 };
 
