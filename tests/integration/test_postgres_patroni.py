@@ -14,6 +14,7 @@ from lab import (
     CommandError,
     get_replica_states,
     run_program,
+    list_witnesses,
     wait_until,
 )
 from patroni_cluster import PatroniCluster
@@ -292,4 +293,18 @@ def test_two_witnesses_survive_the_loss_of_the_owner_and_then_of_the_leader(star
     cluster.wait_for_witnesses(2)
     cluster.members["db1"].start_patroni()
     cluster.wait_for_standbys()
+    workload.verify_nodes()
+
+
+def test_standbys_follow_a_mirror_that_is_older_than_the_failed_owner(start_patroni):
+    cluster, workload = start_patroni("--log-hosts=3", witness_count=2)
+    witnesses = list_witnesses(cluster.wait_for_witnesses(2))
+    (owner,) = {f"host-home-{index}" for index in range(3)} - set(witnesses)
+    cluster.retry_walwitness("move", STREAM, "--to", owner)
+    cluster.wait_for_stream(f"{owner} is the owner", lambda entry: entry["log_host"] == owner)
+    cluster.wait_for_witnesses(2)
+    cluster.wait_for_standbys()
+
+    cluster.destroy_owning_witness()
+
     workload.verify_nodes()

@@ -192,17 +192,21 @@ void publish_witness_member(Registry& registry, const Configuration& configurati
                        {"tags", {{"nofailover", true}, {"noloadbalance", true}, {"nosync", true}}},
                        {"system_id", configuration.system_id.value},
                        {"term", configuration.term.value},
-                       {"added_revision", configuration.witness.added_revision}};
+                       {"added_revision", configuration.witness.added_revision},
+                       {"revision", configuration.revision}};
   const std::string key = get_witness_member_key(configuration);
   auto on_read = [=, &registry](const Result<std::vector<RegistryEntry>>& entries) {
     if (!entries) return on_done(make_error(entries.error()));
     if (entries->empty() && !may_create) return on_done({});
     const RegistryEntry entry = entries->empty() ? RegistryEntry{} : entries->front();
     const std::string value = member.dump(-1, ' ', false, Json::error_handler_t::replace);
-    const bool is_superseded =
-        find_value(entry.value, "/system_id") == member["system_id"] &&
-        std::pair(find_value(entry.value, "/term"), find_value(entry.value, "/added_revision")) >
-            std::pair(member["term"], member["added_revision"]);
+    // Release 0.3.0 writes and compares only added_revision, which falls if an older mirror takes
+    // over.
+    const Json revision =
+        std::max(find_value(entry.value, "/revision"), find_value(entry.value, "/added_revision"));
+    const bool is_superseded = find_value(entry.value, "/system_id") == member["system_id"] &&
+                               std::pair(find_value(entry.value, "/term"), revision) >
+                                   std::pair(member["term"], member["revision"]);
     if (entry.value == value || is_superseded) return on_done({});
     registry.write({key, value, entry.revision}, discard_value<int64_t>(on_done));
   };

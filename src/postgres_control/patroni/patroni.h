@@ -51,7 +51,7 @@ std::string make_failover_request(std::string_view leader, const std::string& ca
 void check_patroni_leader(Registry& registry, const Configuration& configuration,
                           const std::string& node, bool is_forced, Callback<void> on_done);
 
-/// Makes Patroni point the standbys at `address`, unless a later term has set another one.
+/// Makes Patroni point the standbys at `address`, unless a later revision has set another one.
 void publish_witness_member(Registry& registry, const Configuration& configuration,
                             const std::string& address, Callback<void> on_done,
                             bool may_create = true);
