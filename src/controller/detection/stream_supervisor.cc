@@ -67,9 +67,9 @@ void count_result(CauseStatistics& statistics, const ReconfigurationResult& resu
 }  // namespace
 
 StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream& stream,
-                                   std::function<void()> request_review)
+                                   std::function<void()> request_check)
     : supervision_(supervision),
-      request_review_(std::move(request_review)),
+      request_check_(std::move(request_check)),
       detector_(supervision.times, stream.record.active, get_time()),
       witness_policy_(supervision),
       maintenance_(supervision),
@@ -401,7 +401,7 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
       supervision_.term_starts.record_answer(active, get_time());
     }
     detector_.record_probe(request_time, status);
-    request_review_();
+    request_check_();
   };
   nodes.get_database_status(active, active.primary, timeout, probe_lifetime_.guard(on_status));
 }
@@ -464,7 +464,7 @@ void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnos
   witness_policy_.record_start(request);
   if (!ticket_ || ticket_->get_class() != work_class) {
     ticket_ = supervision_.scheduler.request_ticket_for_any(
-        work_class, list_loaded_addresses(active, request.cause), request_review_);
+        work_class, list_loaded_addresses(active, request.cause), request_check_);
   }
   if (!ticket_->is_granted()) return;
   for (const Member& replica : active.replicas) {
@@ -523,7 +523,7 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
   }
   reconfiguration_.reset();
   ticket_.reset();
-  request_review_();
+  request_check_();
 }
 
 std::set<std::string> StreamSupervisor::list_avoided_nodes() const {

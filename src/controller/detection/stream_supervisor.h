@@ -13,7 +13,7 @@ namespace walwitness {
 class StreamSupervisor {
  public:
   StreamSupervisor(Supervision& supervision, const StoredStream& stream,
-                   std::function<void()> request_review);
+                   std::function<void()> request_check);
 
   /// `host` is a listed witness.
   void record_report(const StoredStream& stream, const std::string& host, TimePoint request_time,
@@ -57,7 +57,7 @@ class StreamSupervisor {
   TimePoint get_time() const { return supervision_.context.loop.get_time(); }
 
   Supervision& supervision_;
-  std::function<void()> request_review_;
+  std::function<void()> request_check_;
   /// The record that was last seen, and since when.
   int64_t record_revision_ = 0;
   TimePoint record_time_;

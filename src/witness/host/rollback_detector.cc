@@ -77,13 +77,13 @@ void RollbackDetector::check_unless_recovering(Task check) {
   is_checking_ = true;
   read_key(kRecoveryKey, [this, check = std::move(check)](const RegistryEntry& entry) {
     recovery_revision_ = entry.revision;
-    decode_rollback_reason(entry).empty() ? check() : finish_review(kRepeatDelay);
+    decode_rollback_reason(entry).empty() ? check() : finish_check(kRepeatDelay);
   });
 }
 
 void RollbackDetector::read_cluster_id() {
   read_key(kClusterKey, [this](const RegistryEntry& entry) {
-    if (decode_cluster_entry(entry).cluster_id != 0) return finish_review(kRepeatDelay);
+    if (decode_cluster_entry(entry).cluster_id != 0) return finish_check(kRepeatDelay);
     report_rollback(fmt::format("log host {} has a cluster_id, but the registry has none", host_));
   });
 }
@@ -105,7 +105,7 @@ void RollbackDetector::read_record(const RegistryMark& known) {
     observed_marks_[known.subject] = current;
     if (record && record->active.stream == known.subject)
       store_.raise_mark(make_hashed_mark(*record));
-    finish_review({});
+    finish_check({});
   });
 }
 
@@ -113,13 +113,13 @@ void RollbackDetector::report_rollback(const std::string& reason) {
   may_have_report_ = true;
   if (!std::exchange(has_logged_report_, true)) log_error("{}", describe_rollback(reason));
   read_key(kShutdownKeyPrefix + host_, [this, reason](const RegistryEntry& entry) {
-    if (!decode_rollback_reason(entry).empty()) return finish_review(kRepeatDelay);
+    if (!decode_rollback_reason(entry).empty()) return finish_check(kRepeatDelay);
     registry_.write(
         {.key = entry.key,
          .value = encode_record(ShutdownRecord{.rollback_reason = reason}),
          .expected_revision = recovery_revision_,
          .compared_key = kRecoveryKey},
-        lifetime_.guard([this](const Result<int64_t>&) { finish_review(kRepeatDelay); }));
+        lifetime_.guard([this](const Result<int64_t>&) { finish_check(kRepeatDelay); }));
   });
 }
 
@@ -130,10 +130,10 @@ void RollbackDetector::withdraw_report() {
     has_logged_report_ = false;
     may_have_report_ = !decode_rollback_reason(entry).empty();
     recheck_timer_->start(kRecheckInterval);
-    if (!may_have_report_) return finish_review({});
+    if (!may_have_report_) return finish_check({});
     registry_.write(
         {.key = entry.key, .expected_revision = entry.revision},
-        lifetime_.guard([this](const Result<int64_t>&) { finish_review(kRepeatDelay); }));
+        lifetime_.guard([this](const Result<int64_t>&) { finish_check(kRepeatDelay); }));
   });
 }
 
@@ -141,13 +141,13 @@ void RollbackDetector::read_key(const std::string& key,
                                 std::function<void(const RegistryEntry&)> on_read) {
   auto on_entries =
       [this, key, on_read = std::move(on_read)](const Result<std::vector<RegistryEntry>>& entries) {
-        if (!entries) return finish_review(kRepeatDelay);
+        if (!entries) return finish_check(kRepeatDelay);
         on_read(entries->empty() ? RegistryEntry{key} : entries->front());
       };
   registry_.read(key, Registry::Match::kKey, lifetime_.guard(std::move(on_entries)));
 }
 
-void RollbackDetector::finish_review(Duration delay) {
+void RollbackDetector::finish_check(Duration delay) {
   is_checking_ = false;
   check_timer_->start(delay);
 }

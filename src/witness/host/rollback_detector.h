@@ -27,9 +27,9 @@ class RollbackDetector {
   void read_record(const RegistryMark& known);
   void report_rollback(const std::string& reason);
   void withdraw_report();
-  /// Passes the entry on, with revision 0 if the key is missing. An error repeats the review.
+  /// Passes the entry on, with revision 0 if the key is missing. An error repeats the check.
   void read_key(const std::string& key, std::function<void(const RegistryEntry&)> on_read);
-  void finish_review(Duration delay);
+  void finish_check(Duration delay);
 
   Registry& registry_;
   MarkStore& store_;

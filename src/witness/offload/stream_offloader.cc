@@ -25,7 +25,7 @@ StreamOffloader::StreamOffloader(StreamContext context, const SlotTracker& slots
                                  const LogQueue& tail)
     : context_(context),
       slots_(slots),
-      uploader_(context, tail, [this] { review_uploads(limits_); }) {
+      uploader_(context, tail, [this] { plan_uploads(limits_); }) {
   offloaded_.drop_replaced_log();
   offloaded_.adopt_record();
 }
@@ -33,15 +33,15 @@ StreamOffloader::StreamOffloader(StreamContext context, const SlotTracker& slots
 Lsn StreamOffloader::update(const StreamLimits& limits) {
   if (!may_upload_) return kMaxLsn;
   if (context_.get_commit_lsn().value / context_.shard.options.object_bytes != cell_index_)
-    review_uploads(limits);
+    plan_uploads(limits);
   return is_lagging(limits, kHoldDivisor) ? uploader_.get_hold_lsn() : kMaxLsn;
 }
 
 void StreamOffloader::handle_tick(const StreamLimits& limits) {
   if (!offloaded_.has_store()) return;
   if (!context_.is_frozen()) offloaded_.adopt_record();
-  review_search();
-  review_uploads(limits);
+  update_search();
+  plan_uploads(limits);
 }
 
 Status StreamOffloader::check_upload_permission() const {
@@ -53,14 +53,14 @@ Status StreamOffloader::check_upload_permission() const {
                     "process runs release 0.4.0");
 }
 
-void StreamOffloader::review_uploads(const StreamLimits& limits) {
+void StreamOffloader::plan_uploads(const StreamLimits& limits) {
   limits_ = limits;
   cell_index_ = context_.get_commit_lsn().value / context_.shard.options.object_bytes;
   may_upload_ = !context_.is_mirror() && !context_.is_frozen() && check_upload_permission();
   if (!may_upload_) return uploader_.cancel_uploads();
   offloaded_.raise_floor(
       get_recorded_floor(*offloaded_.find_record(), context_.metadata.configuration));
-  uploader_.review_uploads();
+  uploader_.update_uploads();
   if (is_lagging(limits, 1)) uploader_.start_uploads();
 }
 
@@ -100,7 +100,7 @@ bool StreamOffloader::may_find_log() const {
 }
 
 /// The registry's runs can be older than the objects, and the device or a source may lack the rest.
-void StreamOffloader::review_search() {
+void StreamOffloader::update_search() {
   if (search_state_ != SearchState::kDue || !may_find_log() || context_.is_frozen()) return;
   const TimePoint now = context_.shard.loop.get_time();
   if (!context_.log.find_gap({get_needed_lsn(), context_.get_commit_lsn()})) {

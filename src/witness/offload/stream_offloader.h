@@ -37,8 +37,8 @@ class StreamOffloader {
   Lsn get_needed_lsn() const;
   /// Returns true if the slots lag by `1 / divisor` of what starts an upload, or the archive does.
   bool is_lagging(const StreamLimits& limits, uint64_t divisor) const;
-  void review_uploads(const StreamLimits& limits);
-  void review_search();
+  void plan_uploads(const StreamLimits& limits);
+  void update_search();
   void finish_search(const Result<std::vector<ObjectId>>& objects);
 
   StreamContext context_;

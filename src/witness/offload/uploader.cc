@@ -150,7 +150,7 @@ void Uploader::record_failure(const Error& error) {
   if (now >= retry_time_) retry_time_ = now + retry_delay_.record_failure();
 }
 
-void Uploader::review_uploads() {
+void Uploader::update_uploads() {
   uploads_.remove_if(
       [this](const Upload& upload) { return upload.id.end_lsn <= offloaded_.get_floor_lsn(); });
   if (context_.shard.loop.get_time() < retry_time_) return;

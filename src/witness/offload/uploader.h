@@ -19,7 +19,7 @@ class Uploader {
   /// Starts the objects that are complete, as far as the limits allow.
   void start_uploads();
   /// Drops the uploads below the floor, and repeats the failed ones when their delay has passed.
-  void review_uploads();
+  void update_uploads();
   void cancel_uploads();
   /// Returns true if the limits allow another upload.
   bool has_capacity() const;
