@@ -1,9 +1,11 @@
 #include "object_store/threaded_store.h"
 
 #include <pthread.h>
+#include <semaphore.h>
 
+#include <atomic>
 #include <condition_variable>
-#include <deque>
+#include <list>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -32,6 +34,44 @@ struct Request {
   Callback<Response> on_done;
   TimePoint submit_time = Clock::now();
   RequestMonitor monitor;
+};
+
+/// The requests that wait for a thread. Thread-safe.
+///
+/// An event loop adds them, so that must never wait for a thread of the store, which can be
+/// preempted, or blocked in the allocator. Therefore nothing is allocated or freed under the mutex,
+/// and threads wait on a semaphore: glibc's pthread_cond_signal can wait for earlier waiters to
+/// run.
+class RequestQueue {
+ public:
+  RequestQueue() { ::sem_init(&semaphore_, 0, 0); }
+  ~RequestQueue() { ::sem_destroy(&semaphore_); }
+
+  void add_request(std::shared_ptr<Request> request) {
+    std::list node{std::move(request)};
+    std::unique_lock lock(mutex_);
+    requests_.splice(requests_.end(), node);
+    lock.unlock();
+    wake_thread();
+  }
+
+  /// Returns the oldest request, or nullptr unless one was submitted before `end_time`.
+  std::shared_ptr<Request> take_request(TimePoint end_time = TimePoint::max()) {
+    std::list<std::shared_ptr<Request>> node;
+    const std::lock_guard lock(mutex_);
+    if (requests_.empty() || requests_.front()->submit_time >= end_time) return nullptr;
+    node.splice(node.end(), requests_, requests_.begin());
+    return std::move(node.front());
+  }
+
+  /// Returns once for each request and each wake_thread, and after a signal.
+  void wait_for_wakeup() { ::sem_wait(&semaphore_); }
+  void wake_thread() { ::sem_post(&semaphore_); }
+
+ private:
+  std::mutex mutex_;
+  std::list<std::shared_ptr<Request>> requests_;
+  sem_t semaphore_{};
 };
 
 template <typename T>
@@ -63,23 +103,23 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
 
   StoreCounters get_counters() {
     const std::lock_guard lock(mutex_);
-    return counters_;
+    StoreCounters counters = counters_;
+    for (size_t index = 0; index < pools_.size(); ++index) {
+      counters[index].pending_count =
+          pools_[index].submitted_count - counters[index].completed_count;
+    }
+    return counters;
   }
 
   void submit_request(StoreOperation operation, std::string key, EventLoop& loop, Work work,
                       Callback<Response> on_done) {
     const std::shared_ptr<Request> request(
         new Request{operation, std::move(key), loop, std::move(work), std::move(on_done)});
-    std::unique_lock lock(mutex_);
-    ++counters_[static_cast<size_t>(operation)].pending_count;
     Pool& pool = pools_[static_cast<size_t>(operation)];
-    if (pool.thread_count == 0) {
-      return complete_request(*request,
-                              make_error(ErrorCode::kUnavailable, "cannot start a thread"));
-    }
-    pool.queued.push_back(request);
-    lock.unlock();
-    pool.condition.notify_one();
+    ++pool.submitted_count;
+    if (pool.thread_count > 0) return pool.queue.add_request(request);
+    const std::lock_guard lock(mutex_);
+    complete_request(*request, make_error(ErrorCode::kUnavailable, "cannot start a thread"));
   }
 
   /// Starts all threads, or as many as the process's task limit allows. Creating them on demand
@@ -108,10 +148,10 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
         request->monitor.cancel();
         dropped_callbacks.push_back(std::exchange(request->on_done, nullptr));
       }
-      for (const auto& request : std::exchange(pool.queued, {})) {
+      while (const std::shared_ptr<Request> request = pool.queue.take_request()) {
         dropped_callbacks.push_back(std::exchange(request->on_done, nullptr));
       }
-      pool.condition.notify_all();
+      for (size_t index = 0; index < pool.thread_count; ++index) pool.queue.wake_thread();
     }
     stop_condition_.notify_all();
     const bool have_ended = stop_condition_.wait_for(
@@ -122,10 +162,12 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
 
  private:
   struct Pool {
-    std::deque<std::shared_ptr<Request>> queued;
-    std::set<std::shared_ptr<Request>> running;
-    std::condition_variable condition;
+    /// These three need no mutex_. thread_count is constant after start_threads.
+    RequestQueue queue;
+    std::atomic<uint64_t> submitted_count = 0;
     size_t thread_count = 0;
+
+    std::set<std::shared_ptr<Request>> running;
     /// The latest progress of any request.
     TimePoint progress_time;
   };
@@ -152,12 +194,12 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
   }
 
   void run_requests(Pool& pool) {
-    std::unique_lock lock(mutex_);
     while (true) {
-      pool.condition.wait(lock, [&] { return is_stopping_ || !pool.queued.empty(); });
+      pool.queue.wait_for_wakeup();
+      std::unique_lock lock(mutex_);
       if (is_stopping_) return;
-      const std::shared_ptr<Request> request = std::move(pool.queued.front());
-      pool.queued.pop_front();
+      const std::shared_ptr<Request> request = pool.queue.take_request();
+      if (!request) continue;
       request->monitor.record_progress();
       pool.running.insert(request);
       lock.unlock();
@@ -192,17 +234,14 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
       pool.progress_time = std::max(pool.progress_time, progress_time);
       if (progress_time < min_progress_time) fail_request(*request);
     }
-    while (!pool.queued.empty() &&
-           std::max(pool.progress_time, pool.queued.front()->submit_time) < min_progress_time) {
-      fail_request(*pool.queued.front());
-      pool.queued.pop_front();
-    }
+    if (pool.progress_time >= min_progress_time) return;
+    while (const std::shared_ptr<Request> request = pool.queue.take_request(min_progress_time))
+      fail_request(*request);
   }
 
   /// Requires mutex_.
   void complete_request(Request& request, Result<Response> response) {
     OperationCounters& counters = counters_[static_cast<size_t>(request.operation)];
-    --counters.pending_count;
     ++counters.completed_count;
     counters.retry_count += request.monitor.get_retry_count();
     counters.total_duration += Clock::now() - request.submit_time;
@@ -227,6 +266,7 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
   std::mutex mutex_;
   std::condition_variable stop_condition_;
   std::array<Pool, kStoreOperationNames.size()> pools_;
+  /// Without pending_count.
   StoreCounters counters_;
   /// The first applies the timeouts.
   std::vector<std::thread> threads_;
