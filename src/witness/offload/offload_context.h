@@ -25,6 +25,7 @@ struct OffloadHost {
   std::atomic<uint64_t> download_bytes = 0;
   /// See ReadPacer.
   std::atomic<uint64_t> paced_reader_count = 0;
+  std::atomic<TimePoint> next_reader_start_time{};
 };
 
 /// Adds a value to a counter of the OffloadHost until it is destroyed.

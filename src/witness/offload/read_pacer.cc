@@ -11,10 +11,33 @@ constexpr double kCatchUpRatio = 2.1;
 constexpr double kHostBytesPerSecond = 512.0 * kMiB;
 constexpr Duration kRefillInterval = std::chrono::milliseconds(5);
 constexpr double kMaxCreditBytes = 4.0 * kMiB;
+/// A reader starts with whole objects, in new memory. The page faults of 40 readers at once delayed
+/// commits for over 100 ms; see journal/outage-latency.md.
+constexpr Duration kStartInterval = std::chrono::milliseconds(10);
+
+TimePoint reserve_start_time(OffloadHost& host, TimePoint now) {
+  // Readers that have ended leave their reservations behind.
+  const TimePoint max_time =
+      now + kStartInterval * static_cast<int64_t>(host.paced_reader_count - 1);
+  TimePoint next_time = host.next_reader_start_time;
+  while (true) {
+    const TimePoint start_time = std::clamp(next_time, now, max_time);
+    if (host.next_reader_start_time.compare_exchange_weak(next_time, start_time + kStartInterval))
+      return start_time;
+  }
+}
 
 }  // namespace
 
+ReadPacer::ReadPacer(OffloadHost& host, TimePoint now, Lsn commit_lsn)
+    : host_(host),
+      reader_count_(host.paced_reader_count, 1),
+      start_time_(reserve_start_time(host, now)),
+      time_(now),
+      commit_lsn_(commit_lsn) {}
+
 Duration ReadPacer::compute_delay(TimePoint now, Lsn commit_lsn) {
+  if (now < start_time_) return start_time_ - now;
   if (now - time_ >= kRefillInterval) {
     const double seconds = std::chrono::duration<double>(now - std::exchange(time_, now)).count();
     const auto log_bytes = static_cast<double>(commit_lsn - std::exchange(commit_lsn_, commit_lsn));

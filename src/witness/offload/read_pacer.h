@@ -8,11 +8,7 @@ namespace walwitness {
 /// region that returns would otherwise use every core of the host. Performs no I/O.
 class ReadPacer {
  public:
-  ReadPacer(OffloadHost& host, TimePoint now, Lsn commit_lsn)
-      : host_(host),
-        reader_count_(host.paced_reader_count, 1),
-        time_(now),
-        commit_lsn_(commit_lsn) {}
+  ReadPacer(OffloadHost& host, TimePoint now, Lsn commit_lsn);
 
   /// Returns how long the next read must wait at least, which is 0 if it may start.
   Duration compute_delay(TimePoint now, Lsn commit_lsn);
@@ -21,6 +17,7 @@ class ReadPacer {
  private:
   OffloadHost& host_;
   CounterShare reader_count_;
+  const TimePoint start_time_;
   TimePoint time_;
   Lsn commit_lsn_;
   double credit_bytes_ = 0;

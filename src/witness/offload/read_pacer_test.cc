@@ -31,5 +31,19 @@ TEST(ReadPacerTest, GrantsTwiceTheWriteRateOrAShareOfTheHost) {
   EXPECT_NEAR(measure_read_rate(1, 60'000'000), 535, 3);
 }
 
+TEST(ReadPacerTest, StartsReadersOneAtATime) {
+  OffloadHost host;
+  std::list<ReadPacer> pacers;
+  const auto add_reader = [&](TimePoint now) {
+    return pacers.emplace_back(host, now, Lsn{}).compute_delay(now, Lsn{});
+  };
+  for (int index = 0; index < 40; ++index) EXPECT_EQ(add_reader(TimePoint{}), index * 10ms);
+  EXPECT_EQ(pacers.back().compute_delay(TimePoint{390ms}, Lsn{}), 0ms);
+  EXPECT_EQ(add_reader(TimePoint{1s}), 0ms);
+  EXPECT_EQ(add_reader(TimePoint{1s}), 10ms);
+  pacers.clear();
+  EXPECT_EQ(add_reader(TimePoint{1s}), 0ms);
+}
+
 }  // namespace
 }  // namespace walwitness
