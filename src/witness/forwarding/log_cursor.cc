@@ -37,16 +37,21 @@ size_t LogCursor::take_log(size_t max_bytes, std::vector<Bytes>& parts) {
     prefetched_.remove_prefix(parts.back().size());
     if (prefetched_.empty()) prefetched_ = {};
   } else if (is_in_memory()) {
-    pacer_.reset();
+    if (pacer_ && delay_read()) return 0;
     next_lsn_ = std::min(next_lsn_ + size, forwarder_->get_tail().get_end_lsn());
     forwarder_->get_tail().collect_slices(begin_lsn, next_lsn_, parts);
+    if (pacer_) pacer_->record_read(next_lsn_ - begin_lsn);
   }
   if (prefetched_.empty() && next_lsn_ < context_.get_commit_lsn() && !is_in_memory()) start_read();
   return next_lsn_ - begin_lsn;
 }
 
 bool LogCursor::delay_read() {
-  if (context_.is_sealed() || !context_.log.find_local_gap({next_lsn_, next_lsn_ + 1})) {
+  // A region's replicas reach the local log together, and would all take the rest in one burst.
+  const bool is_catching_up =
+      pacer_ && context_.get_commit_lsn() - next_lsn_ > context_.shard.options.read_bytes;
+  if (context_.is_sealed() ||
+      (!is_catching_up && !context_.log.find_local_gap({next_lsn_, next_lsn_ + 1}))) {
     pacer_.reset();
     return false;
   }

@@ -39,7 +39,7 @@ class LogCursor final : public StreamReader {
  private:
   bool is_in_memory() const;
   void start_read();
-  /// Returns true if the next read is of offloaded log, and must wait for pacing_timer_.
+  /// Returns true if the next read must wait for pacing_timer_.
   bool delay_read();
 
   LogForwarder* forwarder_;
@@ -52,7 +52,7 @@ class LogCursor final : public StreamReader {
   /// Bytes from next_lsn_ that were read from disk.
   Bytes prefetched_;
   bool is_reading_ = false;
-  /// Exists while the reads are of offloaded log.
+  /// Exists from a read of offloaded log until the reader has caught up.
   std::optional<ReadPacer> pacer_;
   std::unique_ptr<Timer> pacing_timer_;
   Lifetime lifetime_;
