@@ -110,6 +110,7 @@ class DirectoryStore final : public BlockingStore {
     RETURN_IF_ERROR(check_mounted(key));
     const std::string path = get_path(key);
     if (::unlink(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
+    yield_cpu();
     std::vector<std::string> parents = list_parents(key);
     while (parents.size() > 1 && ::rmdir(parents.back().c_str()) == 0) parents.pop_back();
     return {};

@@ -14,24 +14,26 @@ constexpr Duration kS3ProgressTimeout = std::chrono::seconds(20);
 /// file system that writes 5 MB/s.
 constexpr size_t kDirectoryThreadCount = 16;
 constexpr Duration kDirectoryProgressTimeout = std::chrono::seconds(60);
+/// Removals come in bursts of hundreds, and each can compute in the kernel for a millisecond.
+constexpr size_t kDirectoryRemovalThreadCount = 2;
 
 }  // namespace
 
 Result<std::unique_ptr<ThreadedStore>> open_object_store(const ObjectStoreOptions& options) {
   ASSIGN_OR_RETURN(const StoreUrl url, parse_store_url(options.url));
   const auto create_store = [&](std::unique_ptr<BlockingStore> store, size_t thread_count,
-                                Duration default_timeout) {
+                                size_t removal_thread_count, Duration default_timeout) {
     return std::make_unique<ThreadedStore>(
         std::move(store), ThreadedStore::Options{url.format_url(), thread_count,
                                                  options.progress_timeout.value_or(default_timeout),
-                                                 options.on_thread_start});
+                                                 options.on_thread_start, removal_thread_count});
   };
   if (!url.bucket.empty()) {
     ASSIGN_OR_RETURN(s3::AwsSettings settings,
                      s3::load_aws_settings(options.environment, options.endpoint));
     return create_store(
         s3::create_s3_store(url, std::move(settings), options.max_page_object_count),
-        kS3ThreadCount, kS3ProgressTimeout);
+        kS3ThreadCount, kS3ThreadCount, kS3ProgressTimeout);
   }
   if (!options.endpoint.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -39,7 +41,8 @@ Result<std::unique_ptr<ThreadedStore>> open_object_store(const ObjectStoreOption
                       url.format_url());
   }
   return create_store(create_directory_store(url.path, options.max_page_object_count),
-                      kDirectoryThreadCount, kDirectoryProgressTimeout);
+                      kDirectoryThreadCount, kDirectoryRemovalThreadCount,
+                      kDirectoryProgressTimeout);
 }
 
 }  // namespace walwitness

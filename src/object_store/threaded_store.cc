@@ -131,6 +131,10 @@ class ThreadedStore::Dispatcher : public std::enable_shared_from_this<Dispatcher
     for (size_t index = 0; index < options_.thread_count * pools_.size(); ++index) {
       const size_t pool_index = index % pools_.size();
       Pool& pool = pools_[pool_index];
+      if (pool_index == static_cast<size_t>(StoreOperation::kRemove) &&
+          pool.thread_count == options_.max_removal_thread_count) {
+        continue;
+      }
       if (!try_start_thread(fmt::format("store-{}", kStoreOperationNames[pool_index]),
                             [this, &pool] { run_requests(pool); })) {
         return;

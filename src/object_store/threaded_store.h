@@ -39,6 +39,8 @@ class ThreadedStore final : public ObjectStore {
     Duration progress_timeout{};
     /// Optional. Runs first on each new thread.
     Task on_thread_start;
+    /// Replaces thread_count for removals, if it is lower.
+    size_t max_removal_thread_count = SIZE_MAX;
   };
 
   ThreadedStore(std::unique_ptr<BlockingStore> store, Options options);
