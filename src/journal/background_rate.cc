@@ -18,9 +18,10 @@ constexpr double kHostFraction = 0.8;
 /// A batch's latency is that of its oldest bytes, so this is about the p99 of commits.
 constexpr double kTailQuantile = 0.98;
 constexpr double kToleratedSlowdown = 1.5;
-/// Multiples of what their logs append. At the second, a backlog shrinks as fast as it grew.
+/// Multiples of what their logs append. At 2, a backlog shrinks as fast as it grew. The second is a
+/// limit, below which the rate stays on average.
 constexpr double kMinCatchUpRatio = 1.25;
-constexpr double kTargetCatchUpRatio = 2;
+constexpr double kTargetCatchUpRatio = 2.25;
 /// A higher median comes from an overload and not from a slow device, so it is never the baseline.
 constexpr double kMaxUndisturbedMedianNs = 20e6;
 constexpr double kAveragingWindowCount = 40;

@@ -9,7 +9,7 @@ namespace walwitness::journal {
 /// Finds the rate of background I/O, which is the highest of these three. Performs no I/O.
 ///
 /// - Any rate, while the tail latency of commits meets their objective.
-/// - Twice what the readers' logs append, while the median is within half of the objective.
+/// - 2.25 times what the readers' logs append, while the median is within half of the objective.
 /// - 1.25 times that, while the median is within twice the objective.
 ///
 /// The last two use the median because a noisy device has a high tail without any read, whereas an
