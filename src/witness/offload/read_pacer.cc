@@ -6,14 +6,14 @@ namespace walwitness {
 namespace {
 
 /// A backlog shrinks a little faster than it grew.
-constexpr double kCatchUpRatio = 2.1;
+constexpr double kCatchUpRatio = 2.2;
 /// Shared by the host's readers, for the streams that write less than their share of it.
 constexpr double kHostBytesPerSecond = 512.0 * kMiB;
 constexpr Duration kRefillInterval = std::chrono::milliseconds(5);
 constexpr double kMaxCreditBytes = 4.0 * kMiB;
 /// A reader starts with whole objects, in new memory. The page faults of 40 readers at once delayed
 /// commits for over 100 ms; see journal/outage-latency.md.
-constexpr Duration kStartInterval = std::chrono::milliseconds(10);
+constexpr Duration kStartInterval = std::chrono::milliseconds(25);
 
 TimePoint reserve_start_time(OffloadHost& host, TimePoint now) {
   // Readers that have ended leave their reservations behind.

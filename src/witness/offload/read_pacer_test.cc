@@ -26,7 +26,7 @@ double measure_read_rate(size_t reader_count, uint64_t log_bytes_per_second) {
 }
 
 TEST(ReadPacerTest, GrantsTwiceTheWriteRateOrAShareOfTheHost) {
-  EXPECT_NEAR(measure_read_rate(40, 60'000'000), 126, 1);
+  EXPECT_NEAR(measure_read_rate(40, 60'000'000), 132, 1);
   EXPECT_NEAR(measure_read_rate(40, 0), 13.4, 0.5);
   EXPECT_NEAR(measure_read_rate(1, 60'000'000), 535, 3);
 }
@@ -37,10 +37,10 @@ TEST(ReadPacerTest, StartsReadersOneAtATime) {
   const auto add_reader = [&](TimePoint now) {
     return pacers.emplace_back(host, now, Lsn{}).compute_delay(now, Lsn{});
   };
-  for (int index = 0; index < 40; ++index) EXPECT_EQ(add_reader(TimePoint{}), index * 10ms);
-  EXPECT_EQ(pacers.back().compute_delay(TimePoint{390ms}, Lsn{}), 0ms);
+  for (int index = 0; index < 40; ++index) EXPECT_EQ(add_reader(TimePoint{}), index * 25ms);
+  EXPECT_EQ(pacers.back().compute_delay(TimePoint{975ms}, Lsn{}), 0ms);
   EXPECT_EQ(add_reader(TimePoint{1s}), 0ms);
-  EXPECT_EQ(add_reader(TimePoint{1s}), 10ms);
+  EXPECT_EQ(add_reader(TimePoint{1s}), 25ms);
   pacers.clear();
   EXPECT_EQ(add_reader(TimePoint{1s}), 0ms);
 }
