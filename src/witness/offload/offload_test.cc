@@ -69,6 +69,28 @@ TEST_F(OffloadTest, UploadsFromMemoryOnceTheLagHasBegun) {
   EXPECT_LT(host_.machine.get_disk().counters.read_bytes - read_bytes, kMiB / 2);
 }
 
+TEST_F(OffloadTest, UploadsTheFirstObjectFromMemoryOnlyForABusyStream) {
+  publish_offload_record(stream_, host_);
+  const auto east = open_reader(stream_, "east");
+  const auto count_outage_reads = [&](Duration idle_duration) {
+    auto west = open_reader(stream_, "west", get_slot(stream_, host_, "west").slot.flush_lsn);
+    commit_steadily(4 * kObjectBytes);
+    poll_until(
+        [&] { return get_slot(stream_, host_, "west").slot.flush_lsn == stream_.get_end_lsn(); });
+    west.reset();
+    // Too little for a lag, like the log since a PostgreSQL standby's segment start.
+    commit_records(stream_, *writer_, 1000, 1000);
+    world_.run_for(idle_duration);
+    const uint64_t read_bytes = host_.machine.get_disk().counters.read_bytes;
+    const uint64_t offloaded_bytes = get_status(stream_, host_).offloaded_bytes;
+    commit_steadily(4 * kObjectBytes);
+    poll_until([&] { return get_status(stream_, host_).offloaded_bytes > offloaded_bytes; });
+    return host_.machine.get_disk().counters.read_bytes - read_bytes;
+  };
+  EXPECT_EQ(count_outage_reads(1s), 0);
+  EXPECT_GT(count_outage_reads(10s), 0);
+}
+
 TEST_F(OffloadTest, CommitsWhileTheStoreIsDownAndResumesByItself) {
   offload_backlog(2 * kCapacityBytes);
   server_.options.is_down = true;

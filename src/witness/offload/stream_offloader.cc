@@ -15,6 +15,11 @@ constexpr uint64_t kArchiveLagFactor = 32;
 constexpr uint64_t kHoldDivisor = 4;
 /// The lag of a disconnected replica will grow, so its log is uploaded before it leaves the memory.
 constexpr uint64_t kOfflineDivisor = 4;
+/// The upload of a backlog's first object needs the log since the standby's segment start. On the
+/// device that is thousands of small reads per stream, which delay commits. So the tail always
+/// keeps it, unless the stream takes longer than this per object: small messages pin far larger
+/// buffers.
+constexpr Duration kMaxCellHoldDuration = std::chrono::seconds(5);
 constexpr Duration kSearchRetryDelay = std::chrono::seconds(1);
 /// The status of all streams must fit in one frame.
 constexpr size_t kMaxErrorBytes = 512;
@@ -34,7 +39,8 @@ Lsn StreamOffloader::update(const StreamLimits& limits) {
   if (!may_upload_) return kMaxLsn;
   if (context_.get_commit_lsn().value / context_.shard.options.object_bytes != cell_index_)
     plan_uploads(limits);
-  return is_lagging(limits, kHoldDivisor) ? uploader_.get_hold_lsn() : kMaxLsn;
+  if (is_lagging(limits, kHoldDivisor)) return uploader_.get_hold_lsn();
+  return is_cell_recent_ ? std::max(uploader_.get_hold_lsn(), slots_.get_floor_lsn()) : kMaxLsn;
 }
 
 void StreamOffloader::handle_tick(const StreamLimits& limits) {
@@ -55,7 +61,10 @@ Status StreamOffloader::check_upload_permission() const {
 
 void StreamOffloader::plan_uploads(const StreamLimits& limits) {
   limits_ = limits;
-  cell_index_ = context_.get_commit_lsn().value / context_.shard.options.object_bytes;
+  const TimePoint now = context_.shard.loop.get_time();
+  const uint64_t cell_index = context_.get_commit_lsn().value / context_.shard.options.object_bytes;
+  if (std::exchange(cell_index_, cell_index) != cell_index) cell_start_time_ = now;
+  is_cell_recent_ = now - cell_start_time_ < kMaxCellHoldDuration;
   may_upload_ = !context_.is_mirror() && !context_.is_frozen() && check_upload_permission();
   if (!may_upload_) return uploader_.cancel_uploads();
   offloaded_.raise_floor(

@@ -50,6 +50,8 @@ class StreamOffloader {
   bool may_upload_ = false;
   /// The grid cell of commit_lsn at the last review.
   uint64_t cell_index_ = 0;
+  TimePoint cell_start_time_;
+  bool is_cell_recent_ = false;
   SearchState search_state_ = SearchState::kDue;
   TimePoint search_time_;
   Lifetime lifetime_;
