@@ -133,7 +133,10 @@ Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   }
   if (role == LoopRole::kBackground) options.poll_duration = {};
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
-  if (role == LoopRole::kWriter) loop->post([] { request_time_slice(kWriterTimeSlice); });
+  if (role == LoopRole::kWriter) {
+    // Commits also wait for the writer's workers, which make the further writes of a group.
+    loop->post([] { request_time_slice(kWriterTimeSlice, /*is_inherited=*/true); });
+  }
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }
 

@@ -12,7 +12,8 @@ namespace walwitness {
 inline constexpr std::chrono::microseconds kWriterTimeSlice{100};
 inline constexpr std::chrono::microseconds kLaneTimeSlice{200};
 
-void request_time_slice(std::chrono::nanoseconds slice);
+/// With `is_inherited`, the threads that the caller starts later get `slice` too.
+void request_time_slice(std::chrono::nanoseconds slice, bool is_inherited = false);
 /// The thread preempts no other when it wakes.
 void request_batch_scheduling();
 
