@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kGrowthPeriod = std::chrono::milliseconds(100);
 /// The slab is released, and the next one is smaller, if a period lasts this long.
 constexpr Duration kShrinkPeriod = std::chrono::seconds(1);
+constexpr size_t kPageBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -28,10 +29,20 @@ std::span<char> SlabAllocator::reserve(size_t min_size) {
   if (slab_.is_unique()) offset_ = slab_.size() < target_size_ ? slab_.size() : 0;
   if (slab_.size() - offset_ < min_size) {
     slab_ = Buffer(std::max(target_size_, min_size));
-    offset_ = 0;
+    offset_ = present_bytes_ = 0;
     if (slab_.size() > kMinSlabBytes) shrink_timer_->start(kShrinkPeriod);
   }
   return {slab_.data() + offset_, slab_.size() - offset_};
+}
+
+std::span<char> SlabAllocator::reserve_present(size_t max_size) {
+  const std::span<char> memory = reserve();
+  const size_t size = std::min(memory.size(), max_size);
+  for (present_bytes_ = std::max(present_bytes_, offset_); present_bytes_ < offset_ + size;
+       present_bytes_ = (present_bytes_ / kPageBytes + 1) * kPageBytes) {
+    slab_.data()[present_bytes_] = 0;
+  }
+  return memory.first(size);
 }
 
 Bytes SlabAllocator::commit(size_t size) {

@@ -19,6 +19,9 @@ class SlabAllocator {
 
   /// Returns writable memory of at least `min_size` bytes, valid during this loop iteration.
   std::span<char> reserve(size_t min_size = kMinSlabBytes / 4);
+  /// Like `reserve`, but returns at most `max_size` bytes, whose pages are present. A page fault
+  /// inside a system call takes the process's mmap lock; see journal/outage-latency.md.
+  std::span<char> reserve_present(size_t max_size);
   /// Returns the first `size` bytes of the last reservation.
   Bytes commit(size_t size);
 
@@ -30,6 +33,8 @@ class SlabAllocator {
   std::unique_ptr<Timer> shrink_timer_;
   Buffer slab_;
   size_t offset_ = 0;
+  /// The pages of slab_ below this offset have been written.
+  size_t present_bytes_ = 0;
   size_t target_size_ = kMinSlabBytes;
   /// A period ends when target_size_ bytes were committed.
   TimePoint period_start_;

@@ -33,6 +33,17 @@ TEST_F(SlabAllocatorTest, GrowsUnderLoadAndShrinksWhenIdle) {
   EXPECT_EQ(slabs_.reserve().size(), SlabAllocator::kMinSlabBytes);
 }
 
+TEST_F(SlabAllocatorTest, ReservesPresentPagesWithoutChangingCommittedBytes) {
+  std::vector<Bytes> parts;
+  for (int count = 0; count < 1000; ++count) {
+    const std::span<char> memory = slabs_.reserve_present(10'000);
+    ASSERT_LE(memory.size(), 10'000);
+    std::ranges::fill(memory, 'x');
+    parts.push_back(slabs_.commit(std::min<size_t>(memory.size(), 3000)));
+  }
+  for (const Bytes& part : parts) ASSERT_EQ(part.view(), std::string(part.size(), 'x'));
+}
+
 TEST_F(SlabAllocatorTest, StaysSmallForKeepalives) {
   for (int count = 0; count < 1000; ++count) {
     ASSERT_LE(slabs_.reserve().size(), SlabAllocator::kMinSlabBytes);

@@ -215,8 +215,8 @@ void TcpConnection::schedule_transfers() {
 }
 
 void TcpConnection::receive_input() {
-  const std::span<char> memory = slabs_.reserve();
-  const size_t size = std::min(memory.size(), kMaxReceiveBytes);
+  const std::span<char> memory = slabs_.reserve_present(kMaxReceiveBytes);
+  const size_t size = memory.size();
   const ssize_t result = fold_errno(::recv(socket_.get(), memory.data(), size, MSG_DONTWAIT));
   if (result > 0) {
     input_ = slabs_.commit(result);
