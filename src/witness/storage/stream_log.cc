@@ -349,8 +349,15 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
   const Run& run = runs_.at(extent->run_id);
   run.store->set_read_priority(priority, head_ ? *head_ : *run.store);
   run.store->read(begin_lsn, std::min(max_bytes, extent->end_lsn - begin_lsn),
-                  run.lifetime.guard([this, read_id](Result<Bytes> data) {
-                    pending_reads_.extract(read_id).mapped().on_done(std::move(data));
+                  run.lifetime.guard([this, read_id, begin_lsn, max_bytes](Result<Bytes> data) {
+                    Callback<Bytes> callback =
+                        std::move(pending_reads_.extract(read_id).mapped().on_done);
+                    // The release of offloaded log can overtake the read.
+                    if (!data && data.error().code == ErrorCode::kLogNotRetained &&
+                        find_offloaded_run(offloaded_.get_runs(), begin_lsn)) {
+                      return offloaded_.read(begin_lsn, max_bytes, std::move(callback));
+                    }
+                    callback(std::move(data));
                   }));
 }
 
