@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 BENCH_PROGRAM = "build/release/bin/walwitness-bench"
+DEFAULT_RATE = "400000"
 STREAM_COUNT = 40
 WINDOW_SECONDS = 2
 # The phase of a store that is down includes the uploads that it has delayed.
@@ -30,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", required=True, help="on the journal's device")
     add("--store-directory", default="/dev/shm", help="on another device (default: %(default)s)")
     add("--wal", required=True, help="from scripts/generate-pgbench-wal.sh")
-    add("--rate", default="400000", help="commits per second (default: %(default)s)")
+    add("--rate", default=DEFAULT_RATE, help="commits per second (default: %(default)s)")
     add("--stream-skew", default="0.5", help="Zipf exponent (default: %(default)s)")
     add("--capacity", default="4GiB", help="of the journal (default: %(default)s)")
     add("--before", type=int, default=4, metavar="SECONDS", help="load before the outage")
@@ -118,7 +119,7 @@ def split_windows(arguments: argparse.Namespace, report: Any) -> dict[str, list[
     return phases
 
 
-def format_figures(phase: str, latencies: list[float], report: Any) -> str:
+def format_figures(phase: str, rate: str, latencies: list[float], report: Any) -> str:
     """Returns a line for scripts/render-performance.py. Only the latencies are the phase's own."""
     figures = {"p99": statistics.median(latencies), "win": max(latencies),
                "fail": report["failed_commits"], "broken": report.get("broken_slots", 0),
@@ -128,8 +129,8 @@ def format_figures(phase: str, latencies: list[float], report: Any) -> str:
     if phase == "return":
         figures |= {"read": report.get("catch_up_loaded_mb_per_s") or 0,
                     "live": report["peak_live_ratio"]}
-    line = " ".join([f"offload-{phase}", *(f"{name}={round(value, 2):g}"
-                                           for name, value in figures.items())])
+    case = f"offload-{phase}" if rate == DEFAULT_RATE else f"offload-{phase}@{rate}"
+    line = " ".join([case, *(f"{name}={round(value, 2):g}" for name, value in figures.items())])
     return line if report["valid"] else f"{line} INVALID: {'; '.join(report['errors'])}"
 
 
@@ -140,7 +141,7 @@ def main() -> None:
     for phase, latencies in split_windows(arguments, report).items():
         print(f"{phase}:", *(f"{latency:.1f}" for latency in latencies), file=sys.stderr)
         if phase != "before":
-            print(format_figures(phase, latencies, report))
+            print(format_figures(phase, arguments.rate, latencies, report))
     if arguments.phases:
         print("mean us of the slowest 1%:",
               *("{phase}={slowest_mean_us}".format(**row) for row in report["phases"]),
