@@ -487,3 +487,9 @@ Two new faults appeared:
   The host also made up to 85 logins/s, as it asked each starting standby for its position twice a second. A WAL receiver shows no position while it repeats its segment's prefix, so the agents restarted
   the nodes every 20 s, from the segment's start, and then took base backups. The agent now takes the receiver's writes for progress, and the host's interval grows to 2 s.
 - **The leader lost its lease once, during switchovers, and no controller led for 3 s.** etcd's own leader was on a machine with 60 to 73% steal, where the standby controller's logins took as much CPU time as etcd. The switchovers, which need no controller, took 12.1 s.
+
+## The fifth run of 400
+
+### Question
+
+Does the release's commit meet the targets with one and with two witnesses, in three runs each, and does the drill lose only the site's last commits? The machines are 44 new ones of the same sizes.
