@@ -85,7 +85,7 @@ PostgreSQL 15 nodes with agents, by hand on loopback addresses. It used mutual T
 | "Change the CA", with new keys | **Failed.** The steps had no `access grant`, and that command skips the caller's own identity with exit status 0. The operator was locked out of etcd |
 
 The new procedure for the CA keeps the keys. It was run twice by hand and once with `walwitness-setup` on the machines of `tests/integration/machines.py`, with
-a switchover after each step.
+a switchover after each step. `access grant` now refuses another key for the caller's own identity (f1a03951).
 
 The ten questions were written before the reading:
 
