@@ -42,6 +42,11 @@ One real standby returns after 15 s, to a primary with 60 MB/s of WAL in 4,000 c
 | 0.3.0 | 78 | Stayed at 610 to 760 MiB for 15 of 17 samples, and was 443 after 25 s. Starved in 11 samples, with no problem listed |
 | By the median, with compression | 118 | Was gone after 16 s. Never starved |
 
+## The limit was the target
+
+At 400,000 commits/s without a store, the catch-up averaged 1,104 MB/s, where 1,200 would shrink the backlog as fast as it grew. The rate that the median allows was limited to exactly twice the write rate, and it starts lower and backs off
+after a slow window, so its average had to miss. With a limit of 2.3, one short run went from 977 to 1,137 MB/s, at the same p99 of 2.2 to 2.9 ms. The limit is now 2.25; [Performance](../docs/performance.md#retention) has the result.
+
 ## Details that left the manual
 
 These passages describe 0.4.0 in the manual's former wording, and are not maintained.

@@ -54,12 +54,63 @@ Cores by thread, before any change, and after the change of the codec. The secon
 | Sending stored blocks to a standby as they are | About 1 core during a return. It ties the format of objects to that of the wire, and each block must be decompressed anyway to verify it |
 | zstd for objects at low rates | 8 to 13% fewer bytes for a few hours, for a second codec |
 
-## What remains
+## The stall at the return
 
-- The first 4 s of an outage have 3.0 to 3.5 ms. The log since each standby's segment start is read from the device, and the journal grows into blocks that were never written.
-- A return has 2.4 to 4.3 ms. The forwarders and the synthetic standbys then run for milliseconds too, and do not yield.
-- A lane still creates its own worker threads on demand. That may be why two of four later runs on 375523a1 still had 91 and 157 ms in the first window of the return; they were not traced.
-  Both were among the first runs of their machine. In all three long runs, a window of 3.2 to 4.5 ms also recurred every 10 s of the return, which is the interval at which objects are deleted.
+After those changes, 375523a1 had these figures at 400,000 commits/s, in three runs with at most 0.1% steal time:
+
+| | Control | Outage | Store down | Return | Catch-up, MB/s | Without a store |
+|---|---|---|---|---|---|---|
+| Worst 2 s, ms | 1.84 (1.46 to 2.52) | 4.46 (3.31 to 5.31) | 5.24 (5.05 to 10.5) | 4.92 (4.52 to 157) | 1,254 | 8.06 ms, 1,104 MB/s |
+
+The stalls, 157 ms and once 91 ms, came in a machine's first runs. We suspected that lanes create worker threads. That was not it: the process went from 159 to 166 threads, and no trace had it among the lanes' long waits.
+
+**It needs memory that the virtual machine has never used.** A return took 700 MB of new memory, in 300,000 page faults, and the hypervisor must supply a page at its first use. We reproduced it at will by first taking the used memory with a
+file on tmpfs. `perf record -e context-switches -g --switch-events` on the lanes then showed where they slept for over 1 ms, in the first 0.2 s of an 81 ms stall:
+
+| A lane waited for | In all, ms | Longest | Because |
+|---|---|---|---|
+| The mmap lock, in a page fault inside `recv` | 118 | 24 | A fault in the kernel takes that lock, and so queues behind each `mmap` of the allocator, which waits for the slow faults. User code takes only its mapping's lock |
+| The store's mutex, in `get_object` | 96 | 11; 234 at 40% steal time | The store's threads allocate under it |
+| A CPU | 245 | 15 | Up to 16 downloads and 20 decoders ran beside the logins; 7% steal time |
+
+On a busy machine, lanes also slept in `pthread_cond_signal`, which in glibc 2.36 waits until earlier waiters have run.
+
+Each row below is one run, with outages of 4 to 10 s. The runs are from three machines, and steal time confounds them, so only large differences count.
+
+| Change | Memory | Worst 0.5 s of the return, ms | Steal, % |
+|---|---|---|---|
+| None | New | 382; 120; 81 | 3.7; 1.8; 6.7 |
+| None | Used | 15.5 (over 1 s) | 4.1 |
+| Readers start 10 ms apart | New | 10 | 1.3 |
+| That, and a queue of requests without the store's mutex | New | 35; 73 while traced | 3.1; 0.4 |
+| The same | Used | 4.5; 4.1 (over 1 s) | 0.1 |
+| Readers 15 ms apart, a semaphore, and 2 download threads | New | 19 | 6.4 |
+
+The trace of the 73 ms had no wait for the store's mutex any more, but still those inside `recv`. So readers now start 25 ms apart, and a connection touches its buffer's new pages before `recv`. The lanes' faults in the kernel went from
+2,199 to 0 in a run on a busy machine. The latency of these two steps was measured only [together](#release-040). Two download threads would starve a store on NFS, so that was dropped.
+
+One run on a shared machine, at 50,000 commits/s with the journal on tmpfs and `--phases`, had a window of 461 ms in its return, spent between a commit's receipt and its batch. It was not traced, and the repetitions were too noisy to tell.
+
+## The first seconds of an outage
+
+The windows of 3 to 5 ms coincided with 15,000 to 30,000 reads per second, during which a write took twice as long. Each stream's first object needs the log since its standby's segment start, which lies in pieces of 1.4 KB
+in thousands of groups. A journal that grows into unwritten blocks, our earlier explanation, costs nothing: an outage without a store had 1.4 to 1.8 ms.
+
+| Option | p99 of the first 3 s, ms | Steal, % | Decision |
+|---|---|---|---|
+| Read from the device | 2.7, 2.9, 3.6 | 0.1 | |
+| Free a disconnected replica's local log from a lag of 8 MiB | 2.6, 3.0, 2.9 | 0.4 | No clear gain, and a standby would need the store after a brief restart |
+| At most three small reads at a time | 6.9, 6.4, 7.5; five slots broke | 15 | The run says little, but the uploads must not be slower |
+| **Keep the current segment of a busy stream in memory** | **1.5, 1.5, 1.7**, with no read | 0.1 | Chosen. A host with a store always takes about 550 MB more for 40 streams |
+
+A stream that needs over 5 s per object keeps nothing, since its small messages would pin buffers of many times their size.
+
+## Smaller changes, not measured by themselves
+
+- A window of 3.2 to 4.5 ms recurred every 10 s of a return, when 16 threads deleted 4 GB from tmpfs. A directory store now deletes on two threads, which yield.
+- All readers reached the end of the offloaded log together, and took the last gigabyte unpaced. That window had 6.0 ms in one run, and 3.0 and 3.2 in two with the pacing kept to the end.
+- A run on a busy machine failed because a returning standby was told that its segment had been removed. By reading, the release of offloaded log can overtake a read of the device, and a standby whose slot is not confirmed yet
+  got that error. Such a read now continues in the store. We did not reproduce it.
 
 ## The published figures before these changes
 
