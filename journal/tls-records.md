@@ -64,8 +64,8 @@ Alternating runs of 20 s on two Zen 3 machines, with synthetic nodes. A cell has
 | 800,000, direct | 10 (12), 22 (26), 3.2 (1.4) | 4.6 (4.7), 2.4 (0.4), 1.5 (0) |
 | 800,000, Zipf 1.0 | 5.1 (2.3), 73 (21), 2.6 (0.8) | |
 
-The library's cipher always ran first in a pair, and its runs mostly had more steal time, so the order may explain part of the difference. Not tried: a library that has a 256-bit GCM,
-and a CPU with AVX-512, on which the present library uses VAES.
+The library's cipher always ran first in a pair, and its runs mostly had more steal time, so the order may explain part of the difference. Later runs [compared Debian's other libraries](thread-placement.md#other-libraries),
+and found that the cipher is not what limits the peak. A CPU with AVX-512, on which the present library uses VAES, was not tried.
 
 ## What did not help
 
