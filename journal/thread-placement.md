@@ -57,6 +57,7 @@ A script set the affinity of the running threads. The disk has one queue, whose 
 - **Separate vCPUs remove over a third of the tail**, mostly by keeping the benchmark away from the host. Real primaries and standbys are on other machines, so a host that has its machine to itself may gain as much. That was not measured.
 - **Steal time decides more than any variant.** A machine with 0.5 to 0.8% under 28 spinning threads had up to 20% under this load, so it probably arises when a halted vCPU wakes.
   A writer on the interrupt's vCPU needs fewer such wake-ups, which would explain the last two rows.
+  On a third machine, runs without affinity had 58 (4.9), 306 (17) and 1,560 (17), and no variant had less than 19.
 - **The product sets no affinity.** Without the benchmark's it gained nothing on the quiet machine, and two log hosts on one machine would choose the same CPU.
 - **The benchmark sets none either**, because the probe that it is compared with does not.
 - Keeping idle vCPUs awake with `SCHED_IDLE` threads gave 445 and 273 ms. The lanes then spent about 30% of their time in the run queue.

@@ -16,9 +16,77 @@ three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 
 
 ## Release 0.4.0
 
-**The figures of 58ba3a78 include a cipher that [was removed](tls-records.md#why-our-own-cipher-was-removed).** Without it, the peak's p99 was 7.5 ms in the only run without steal time.
+[Performance](../docs/performance.md#postgresql-over-tls) has dfa0d31b in three runs of 20 s. The peak has a p99 of 3.2 ms (2.6 to 3.9) on 12 cores, and the probe between those runs 3.5 (3.2 to 3.6) on 9.1.
+The peak in one traced run of 5 s on that machine, with 0.05% steal time:
 
-[Performance](../docs/performance.md#postgresql-over-tls) has 58ba3a78 in three runs of 20 s, with at most 0.1% steal time. The earlier column is from another machine, on which the probe had 3.6 to 5.5 ms.
+| | Waiting on the primary | Socket | Lane | Wait for the group | Write | Wake-up of the lane | Acknowledgement | Total |
+|---|---|---|---|---|---|---|---|---|
+| Median | 0.09 | 0.10 | 0.11 | 0.17 | 0.41 | 0.06 | 0.07 | 1.1 |
+| p99 | 0.31 | 0.53 | 0.43 | 0.85 | 1.4 | 0.64 | 0.24 | 2.6 |
+| Mean over the slowest 1% of commits | 0.16 | 0.43 | 0.19 | **0.67** | **1.2** | 0.30 | 0.13 | 3.1 |
+
+| Threads | Work | In the run queue | Cores in a profile of 4469226c | Of that: kernel | Cipher | Deltas and zero suppression | WAL's checksums |
+|---|---|---|---|---|---|---|---|
+| 10 lanes | 84% | 1% | 7.4 | 2.8 | 1.0 | 0.7 | 0.5 |
+| 8 forwarders | 40% | 4% | 3.6 | 1.2 | 0.7 | 0.7 | |
+| The writer | 27% | 8% | | | | | |
+| The benchmark's 8 threads of primaries, which poll | 99% | 0% | 7.8 | 4.2 | 1.0 | | |
+| Its 8 threads of standbys | 48% | 1% | 4.2 | 1.1 | 0.7 | 1.3 | |
+
+The slowest commits meet a slow write, which with the wait for it is 61% of their time. What stands in the way of each missed target:
+
+| Case | Result | What stands in the way |
+|---|---|---|
+| 1,600,000 at 2 ms | 3.2 | The write's p99 of 1.4 ms, and threads that wait for a vCPU. [Separate vCPUs](thread-placement.md#cpu-affinity) for host and benchmark gave 2.2 to 2.3 in short runs. The cipher is not the limit |
+| Direct standbys | 7.0 | 4.8 GB/s are encrypted, copied twice and decrypted on the one machine, and [the write is slower then](#commit-58ba3a78) |
+| The ledger's WAL | 12 to 250 | [The disk saturates](thread-placement.md#the-ledgers-wal) at about 1.5 GB/s. 58ba3a78 had 15 to 90 on another machine. A second device, or groups above 2 MiB, would be the next experiments |
+| Native ledger records | 59 to 121 | The benchmark takes 18.5 vCPUs, and its own delay has a p99 of 4 to 5 ms. 58ba3a78 had 2.1 with records of the compressed size, which was not repeated |
+| 400 streams | 4.3 | Each commit is a message and an acknowledgement of its own. The lanes take 9.3 cores, half of them in the kernel, and no function of ours has 3%. Separate vCPUs changed nothing |
+| 100,000 on 2 cores | 4.8 cores | [Sends, receives and the writer alone take 1.9](fair-lanes.md#a-light-load) at this latency. One lane needs 1.5 cores at a p99 of 4.6 ms instead of 1.1, and we keep the latency |
+| Quiet streams in an overload | 7.1, against 1.7 | They wait for [two long writes](fair-lanes.md#quiet-streams-pinned-the-segments) |
+| A frozen witness | Gaps of 22, 23 and 29 | In earlier traces, [its catch-up](fair-lanes.md#two-witnesses) on the same disk and vCPUs. Kills had 21, 23 and 25.0, which leaves no margin |
+
+60 primaries were not measured again, and the probe ran only without compression. The runs used a build of eef14489, which has the same sources of the programs.
+
+## Commit 58ba3a78
+
+**This commit had a cipher that [was removed](tls-records.md#why-our-own-cipher-was-removed).** Its runs lasted 20 s, on a machine on which the probe was a third faster than on the one above.
+
+|Commits/s|p50|p99|Worst window|Cores|Memory (MB)|Steal (%)|Target|
+|---|---|---|---|---|---|---|---|
+|100,000|0.45 (0.43–0.53)|1.16 (1.15–1.29)|1.75 (1.52–2.08)|4.6 (4.14–4.64)|182 (181–203)|0|2 cores: **missed**|
+|800,000|0.75 (0.7–0.78)|1.39 (1.26–1.48)|1.77 (1.52–2.39)|9.45 (9.41–9.64)|326 (289–362)|0||
+|1,200,000|0.8 (0.75–0.83)|1.44 (1.44–1.79)|3.02 (2.65–3.08)|10.6 (10.6–10.7)|325 (322–408)|0||
+|**1,600,000**|0.86 (0.83–0.88)|1.9 (1.77–2)|4.59 (3.47–7.28)|11.5 (11.4–11.6)|393 (353–419)|0|2 ms: met; 1.5x the probe's cores: met|
+|1,600,000, WAL of a ledger with UUID keys|1.82 (1.77–1.84)|16.2 (15.1–90.2)|72.3 (44–185)|12.9 (12.8–13)|466 (437–472)|0|1.3x the probe: **missed**|
+|**800,000, direct**|0.75 (0.69–0.76)|1.56 (1.26–1.57)|3.18 (1.54–3.57)|10.2 (10.1–10.3)|278 (255–279)|0||
+|1,200,000, direct|0.85 (0.8–1)|2.26 (1.52–2.46)|4.85 (3.21–5.05)|11.7 (11.6–11.9)|283 (276–343)|0 (0–0.1)||
+|1,600,000, direct|1.43 (1.31–1.46)|4.65 (4–4.72)|9.31 (8.91–11.1)|13 (12.8–13)|423 (393–489)|0 (0–0.1)|1.3x the probe: **missed**; 1.5x its cores: met|
+|1,600,000, probe; its replicas had not quite caught up at the end|1.09 (1.07–1.12)|2.3 (2.24–4.58)||9 (9–9.2)||0||
+|200,000, direct, release 0.3.0|0.7 (0.65–0.94)|4.98 (3.28–5.77)|6.95 (4.59–8.78)|4.57 (4.43–4.67)|120 (119–125)|0||
+|800,000, Zipf 1.0|0.82 (0.8–0.83)|1.69 (1.62–1.7)|2.72 (2.49–2.92)|9.29 (9.28–9.34)|262 (258–271)|0|2 ms: met|
+|800,000, Zipf 1.0, probe|0.69 (0.65–0.81)|1.29 (1.18–1.38)||6.9 (6.6–6.9)||0||
+|400,000 over 400 streams|0.99 (0.97–1.03)|3.83 (3.57–4.79)|10.2 (9.04–12.7)|11.1|858 (845–897)|0|2 ms: **missed**|
+|1,600,000 native ledger records|1.44 (1.38–1.51)|44.6 (37.2–64.5)|129 (75.5–166)|8.25 (8.22–8.29)|260 (238–270)|0 (0–0.1)|1.3x the probe: **missed**|
+|1,600,000 native records of their compressed size|0.89|2.13 (2–2.16)|2.82 (2.49–3.87)|9.06 (8.99–9.15)|285 (274–303)|0||
+
+On another machine, with ten quiet streams, and then with two witnesses at 600,000 commits/s:
+
+|Commits/s|p50|p99|Worst window|Quiet|Cores|Steal (%)|Target|
+|---|---|---|---|---|---|---|---|
+|400,000|0.84 (0.81–0.87)|1.95 (1.72–2.08)|7.7 (2.4–8.5)|1.9 (1.62–2.08)|8.4 (8.2–8.5)|0–0.1||
+|400,000 beside two bulk loads of 750 (726–884) MB/s in all|1 (0.89–1.03)|2.92 (2.2–3.47)|5.3 (5.1–7.2)|2.92 (2.06–3.34)|9.5 (8.6–9.5)|0–0.6|1.5x: **missed**, at 1.54x|
+|800,000|0.92 (0.9–0.99)|2.39 (2.36–3.18)|6.4 (4.5–9.3)|2.29 (2.26–3.02)|9.7 (9.4–9.9)|0–0.6||
+|800,000 in bursts|1.01 (0.97–1.1)|16.5 (12.2–18.1)|22 (18–31)|2.56 (2.36–2.69)|5.7 (5.6–5.7)|0–0.1|1.5x: met|
+|1,600,000|2.46 (2.23–3.15)|6.82 (6.23–29.9)|13 (12–46)|5.44 (5.05–6.88)|11.4 (11.3–11.5)|0.1–2.9||
+|3,200,000 offered; 1,949,000 (1,774,000–2,018,000) acknowledged|∞|∞|∞|6.36 (6.23–8.06)|12.8 (11.3–12.9)|0–5.6|90% of 1,600,000: met; 1.5x: **missed**|
+
+|The owner is|Gap|p50|p99|Worst window|Cores of both|Steal (%)|Target|
+|---|---|---|---|---|---|---|---|
+|Killed and restarted|31 (27–46)|1.67 (1.54–2.29)|21.5 (9.44–23.1)|36 (22–86)|12.6 (11.6–12.7)|0.1–7.4|Always 25: **missed**|
+|Frozen|21 (19–25.6)|1.49 (1.43–1.72)|13.2 (13.2–13.9)|33 (28–34)|12.8 (12.4–12.8)|0–2.5|Always 25: **missed** in one run|
+
+The earlier column of the next table is from a machine on which the probe had 3.6 to 5.5 ms.
 
 | Case | p99 on 3ff25c7f | Cores | p99 on 58ba3a78 | Cores | The probe |
 |---|---|---|---|---|---|
