@@ -165,3 +165,21 @@ average of up to 115.
 | 79d3dd94 | 4d720fed, `FloorWaitsForAMirror` | It asserts more of the floor, but stops its load earlier and no longer checks the replica's records |
 | 79d3dd94 | 253d43aa, the compression option | It accepts either codec |
 | 79d3dd94 | e9c9efa7, the loss of a domain | It has an exemption for its new layouts |
+
+The review of dfa0d31b read every change to an existing test since 79d3dd94, and ran none of them. The four changes above have been replaced by the first four below.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| f41ed9fd | The Patroni evacuation | Stricter than before 7386958f: the printed node must be the primary and the leader when the command returns. A new test forces the election of the other standby |
+| 2313b3c6 | `FloorWaitsForAMirror` | Stricter than before 4d720fed. It runs under load and checks the replica's records again, and keeps the added assertions. The mirror has a larger journal, so that it stays listed |
+| 2313b3c6 | The compression option | Stricter than before 253d43aa: each of the two codecs must come first for its own WAL |
+| fb05f4b6 | The loss of a domain | The exemption now also needs the owner's report that a lost replica is past 3/4 of its cap, which is the documented wait. Layouts that were tested before e9c9efa7 have none |
+| 3520fe86 | Two tests wait until the mirror is unthrottled before they kill a witness | The same assertions. **Narrower:** they no longer meet a mirror that is counted but has no active slot yet. A new unit test covers how soon it copies one |
+| 27d8080f | `test_crash_recovery_stops_until_the_volume_is_mounted` | **Slightly narrower.** It requires the refusal, and the exit at a second start. It no longer requires the first exit, which PostgreSQL 17.10 and 18.6 do not make, also on 15 and 16 |
+| 50ecaed2 | Two overrides without the store pass `--allow-store-loss` | An intended change, with the same assertions. New tests require the refusal without that flag |
+| 78fa32c7 | `ReadPacerTest` expects 132 instead of 126 MB/s | An intended change, with the same tolerance |
+| d733a03c | The fleet test counts logins instead of comparing their rate | As strict: the same 80 logins, in a period that is at most one poll longer |
+| e4bcd541, 7e9fede3 | The modelled PostgreSQL clears its WAL buffers at a crash, and writes only whole messages | Both follow the real server. No oracle changed |
+| 249d0488 | The fixtures of 0.4.0 are written again | Stricter: a third one has more formats. Those of the releases are unchanged |
+| dfa0d31b | The mutants' seeds are recorded again | The same mutants |
+| 375523a1 | `aes_gcm_avx2_test.cc` is deleted | Its cipher is gone |
