@@ -1,6 +1,76 @@
 # History checks before 0.4.0
 
-All three checks are model-run, by models that wrote none of the code, with scripts that are not in the repository.
+All four checks are model-run, by models that wrote none of the code, with scripts that are not in the repository.
+
+## The check of dfa0d31b
+
+It aimed first at what the earlier checks had left out: Patroni, failover slots, the upgrade and the downgrade under faults, many streams on one log host, mirrors that have just joined, and torn journal writes.
+It then repeated all areas on the release's last product commit. **On dfa0d31b, 21 runs with 239 faults and 3.35 million acknowledged commits had no violation.** One hang was found and fixed before it.
+
+### Method
+
+The clients and checkers are those of the [check of 067d25bb](#the-check-of-067d25bb), with these additions:
+
+| Subject | Check |
+|---|---|
+| Many streams | Each stream has its own recorded writers and readers. A fault hits the log host with the most streams, or all of their primaries at once |
+| Torn writes | A preloaded library stores a subset of one write's 512-byte sectors, or garbage in one, and blocks all later writes. It tears batches and manifest records, also just after a restart. The host is then killed or loses power. In two of the four faults the standbys are stopped before and the primaries are wiped, so only the torn journals have the last commits |
+| New mirrors | An owner, a mirror or all primaries are destroyed just after `--witnesses 2` or during a drain. Each witness is killed just after the other's start |
+| Upgrade and downgrade | Every step of `docs/upgrades.md` but the repeated `attach`, which the lab does not need, from 0.3.0 and back, with a random fault before about a third of the restarts |
+| Patroni 3.0.2 | `ttl` is 8 s. Up to three faults overlap: kills, wipes and pauses of Patroni, PostgreSQL or both, switchovers, moves, and faults of witnesses, controllers and etcd |
+| Failover slots | `pg_recvlogical` follows the primary, and is paused during some faults, while catalog rows are vacuumed. The slot must survive, and deliver exactly the rows that survive, in order apart from duplicates |
+
+The checks can fail. With an old journal and an override they reported lost commits, and abandoned and backward reads. A doctored consumer's record gave skipped, vanished and reordered changes.
+
+### Runs on dfa0d31b
+
+Labs ran with `--tls` and two replicas per stream, on tmpfs or on ext4 over it, at a load average of 105 to 320.
+
+| Campaign | Database | Witnesses | Store | Faults | Acknowledged commits | Recorded reads |
+|---|---|---|---|---|---|---|
+| `postgres_campaign.py` | PostgreSQL 15 | 1 | None | 20 | 90,919 | 39,320 |
+| Power losses and switchovers, without agents | PostgreSQL 16 | 1 | None | 13 | 532,906 | 25,291 |
+| The parallel flush, with an archive and a consumer | PostgreSQL 15 | 2 | None | 8 | 556,970 | 19,853 |
+| The parallel flush | PostgreSQL 18 | 1 | None | 17 | 504,749 | 24,999 |
+| 8 streams on one log host | PostgreSQL 15 | 1 | None | 9 | 376,737 | 29,563 |
+| New mirrors, 6 streams | PostgreSQL 15 | 2 | None | 10 | 307,097 | 19,212 |
+| Torn writes, 3 streams | PostgreSQL 15 | 1 | None | 22 | 153,661 | 9,835 |
+| 6 streams on one log host | `walkv` | 2 | None | 12 | 50,051 | 37,771 |
+| Upgrade and downgrade, 2 streams | PostgreSQL 15 | 2 | None | 15 | 322,282 | 20,815 |
+| Upgrade and downgrade | `walkv` | 1 | None | 13 | 19,061 | 10,402 |
+| Patroni | PostgreSQL 15 | 2 | None | 24 | 58,702 | 26,822 |
+| Patroni with a failover slot | PostgreSQL 18 | 1 | None | 19 | 68,251 | 30,742 |
+| A failover slot, with agents | PostgreSQL 17 | 1 | None | 12 | 76,393 | 35,406 |
+| Offloading | PostgreSQL 15 | 2 | MinIO | 11 | 64,835 | 21,308 |
+| Offloading | `walkv` | 1 | Directory | 11 | 27,377 | 26,025 |
+| Two backlogs at once, with power losses and the parallel flush | PostgreSQL 18 | 1 | Directory | 8 | 59,340 | 12,153 |
+| The store fails during an override | PostgreSQL 15 | 1 | MinIO | 1 | 6,067 | |
+| An override with both members on old disks | PostgreSQL 15 | 1 | Directory | 1 | 8,555 | |
+| Evacuations and domains | PostgreSQL 15 | 2 | Directory | 6 | 28,550 | |
+| Lost sites | PostgreSQL 15 | 1 | MinIO | 3 | 16,802 | |
+| Evacuations | `walkv` | 1 | MinIO | 4 | 22,909 | |
+
+- 52 journal writes were torn, 8.2 GiB of WAL were compared, and the failover slots delivered 62,086 rows.
+- Commits were lost only by `--allow-data-loss` after the loss of both members' disks. The evacuations gave up 1,005, and the exports had all of them.
+- Both overrides with a store refused at first. When they were repeated as their errors advise, they kept every commit in the store.
+
+Before that, 41 runs on commits from 4469226c to 5e458801 had 575 faults and 5.5 million checked commits, with up to 14 streams on one log host. Of the 9 that failed, 2 were the doctored ones,
+1 showed the fault below, 1 met the first limit below, and 5 had errors in the scripts.
+
+### Fault and limits
+
+Under Patroni with two witnesses, a `move` makes the newer witness the owner. If that one then failed, the mirror took over, but Patroni's member kept the old address.
+**No standby reconnected until the next term.** Nothing was lost, and `status` showed the stream as unprotected. 0.3.0 has the same code. 2bc9c9a5 fixed it, and the run's seed then passed.
+
+- If a power loss tears a log host's last write and the primary's disk is lost too, `--trust-disk` can refuse, as documented. `--allow-data-loss` then lost no commit.
+- After an override, a former primary with a torn WAL write does not rejoin by itself. That is now a known issue.
+
+[Changes to existing tests](test-changes.md#release-040) has the review of the tests.
+
+### Not covered
+
+Real disks, NFS, Amazon S3, Patroni 4, and more than 14 streams on one log host, so no saturated one. Patroni ran without an upgrade, a store, partitions or power losses, and the failover slots without power losses.
+The upgrade ran without a store, and only on PostgreSQL 15. No run aimed at an overloaded primary's longer timeout, or at the race that 09b6a63e fixes. The evacuations and the two overrides recorded writes only.
 
 ## The check of 1617cd2b
 
