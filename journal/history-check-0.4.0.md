@@ -51,7 +51,7 @@ Labs ran with `--tls` and two replicas per stream, on tmpfs or on ext4 over it, 
 | Evacuations | `walkv` | 1 | MinIO | 4 | 22,909 | |
 
 - 52 journal writes were torn, 8.2 GiB of WAL were compared, and the failover slots delivered 62,086 rows.
-- Commits were lost only by `--allow-data-loss` after the loss of both members' disks. The evacuations gave up 1,005, and the exports had all of them.
+- Commits were lost only by `--allow-data-loss`, after both members' disks were destroyed or rolled back. The evacuations gave up 1,005, and the exports had all of them.
 - Both overrides with a store refused at first. When they were repeated as their errors advise, they kept every commit in the store.
 
 Before that, 41 runs on commits from 4469226c to 5e458801 had 575 faults and 5.5 million checked commits, with up to 14 streams on one log host. Of the 9 that failed, 2 were the doctored ones,
