@@ -493,3 +493,65 @@ Two new faults appeared:
 ### Question
 
 Does the release's commit meet the targets with one and with two witnesses, in three runs each, and does the drill lose only the site's last commits? The machines are 44 new ones of the same sizes.
+
+### Results
+
+The run took 129 core-hours, with the product code of dfa0d31b. No machine was replaced, and no run is omitted. Seconds until 50%/90%/all affected streams had finished each phase. The bounds are those of the first run.
+
+|Loss|Detection|Claim|Seal|Activate|First commit|Bound|Target|
+|---|---|---|---|---|---|---|---|
+|Log host|1.2/1.2/1.2|1.3/1.3/1.3|1.4/1.4/1.4|1.5/1.6/1.6|1.6/1.8/1.8|1.4|3|
+|Same|1.2/1.2/1.2|1.3/1.3/1.3|1.4/1.6/1.6|1.5/1.8/1.8|1.7/1.9/2.0|1.4|3|
+|Same|1.2/1.2/1.2|1.3/1.3/1.3|1.4/1.4/1.5|1.5/1.5/1.6|1.6/1.7/1.7|1.4|3|
+|40 primaries|1.0/1.1/1.2|1.2/1.2/1.3|1.2/1.3/1.5|1.4/1.4/1.7|1.7/1.8/1.8|1.4|3|
+|Same|1.1/1.1/1.1|1.1/1.2/1.2|1.2/1.2/1.2|1.4/1.4/1.5|1.6/1.8/2.0|1.4|3|
+|Same|1.0/1.1/1.1|1.1/1.2/1.2|1.2/1.3/1.3|1.4/1.4/1.5|1.6/1.8/1.9|1.4|3|
+|Same, two witnesses|1.1/1.1/1.2|1.3/1.3/1.3|1.4/1.4/1.4|1.6/1.6/1.7|1.8/2.0/2.0|1.4|3|
+|Same|1.1/1.1/1.2|1.2/1.2/1.3|1.3/1.3/1.4|1.5/1.6/1.6|1.8/2.0/2.1|1.4|3|
+|Same|1.1/1.2/1.3|1.3/1.3/1.4|1.4/1.4/1.5|1.6/1.7/3.0|1.9/2.0/**3.5**|1.4|3: missed|
+|400|1.1/1.2/1.3|1.3/1.4/1.5|1.5/1.6/1.7|1.9/2.1/2.3|3.0/3.7/6.2|3.8|8|
+|Same|1.1/1.2/1.3|1.3/1.4/1.4|1.4/1.5/1.6|1.7/1.9/2.0|2.5/2.9/4.3|3.8|8|
+|Same|1.1/1.2/1.4|1.4/1.5/1.5|1.6/1.6/1.7|1.9/2.1/2.2|3.1/3.9/**8.1**|3.8|8: missed|
+|Same, two witnesses|1.1/1.3/1.4|1.5/1.7/1.9|1.7/1.9/2.3|2.1/2.4/2.9|3.0/3.9/6.5|3.8|8|
+|Same|1.1/1.3/1.4|1.4/1.7/1.7|1.6/2.0/2.1|2.1/2.5/3.0|3.1/3.7/5.2|3.8|8|
+|Same|1.1/1.2/1.5|1.5/1.6/1.7|1.8/1.8/1.9|2.3/2.6/2.9|3.2/3.7/4.7|3.8|8|
+|Same, at 30,000 commits/s|1.1/1.5/4.0|1.5/1.7/4.7|1.8/1.9/4.9|2.3/2.6/6.2|3.3/4.2/6.7|3.8||
+|400, and the leader frozen 2 s later|1.3/4.0/4.1|1.5/4.4/4.4|1.8/4.5/4.5|Not dated¹|5.2/6.2/9.3|5.3|12|
+|Same|3.7/3.9/3.9|4.0/4.3/4.3|4.1/4.4/4.7|Not dated¹|5.3/6.2/8.0|5.3|12|
+|A failure domain: 160 primaries, and 125 other streams' witnesses|1.4/3.2/3.6|1.8/3.5/4.1|2.1/4.3/5.3|2.7/4.8/5.8|3.2/5.2/6.8|2.4||
+|The site, from the start of `evacuate`|3.4/3.5/3.6|3.7/3.8/3.9|4.4/4.5/4.6|4.7/4.8/7.7|5.6/6.5/8.0; the command **10.04**|2.8|10: missed|
+
+¹ The frozen leader logged its activations when it resumed.
+
+|Until the last commit|Leader (cores; its loop)|Standbys' machines: CPU, disk (%)|Why the last were last|
+|---|---|---|---|
+|Log host|0.8 to 0.9; 0.4|30 to 35, 19 to 27|Waiting: 1.2 s for the timeout, and round trips|
+|40 primaries|0.7 to 1.0; 0.3 to 0.6|40 to 55, 23 to 42|The same. In the miss, the last candidate still had 1.3 MiB to copy 1.1 s after the seal|
+|400|1.5 to 2.1; 0.5 to 0.8|54 to 65, 30 to 46|One machine had 31 to 41 of the last 41 streams. Its promotions took up to 4.7 s, against 1.2 s at the median. It had little steal time, and was as busy as the others without a fault; why it is slow was not traced|
+|400, and the leader|1.5 to 1.8; 0.5 to 0.6|57 to 61, 23 to 33|The successor led after 1.2 s, and kept its lease. It waited 2 s for the 188 and 287 claims to count as abandoned. Then the same machine|
+|The site|Not involved|50 to 55, 26 to 29|The survey took 3.4 s. The last candidate needed 3 s to copy 1.5 KiB; not traced|
+
+|Planned work|50%/90%/all (s)|Longest pause (s)|
+|---|---|---|
+|Attach, 100 at a time|30/49/51||
+|400 switchovers to `home`|8.5/12.0/13.8, 7.2/10.1/12.3, 6.8/9.6/11.9, 6.5/8.7/11.0, 7.0/10.4/**17.6**, 7.0/9.3/13.7 and 6.5/9.2/12.2|2.4, 3.5, 2.1, 2.0, 5.4, 3.6 and 3.1|
+|The same, two witnesses|7.4/10.8/13.4, 7.4/10.2/12.6 and 7.6/12.1/**16.2**|5.4, 3.2 and 4.8|
+|400 switchovers from `home`|7.0/9.6/14.95|4.0|
+
+In the 17.6 s, the last stream's primary was on the slow machine, and answered no probe within 1 s for 10 s. In the 16.2 s, the removal of failed witnesses interfered, and 40 switchovers repeated their check; that was not traced further.
+Failbacks of 120 to 160 streams took 6.4 to 7.6 s. No switchover failed.
+
+No leader lost its lease, no healthy primary was replaced, and no agent of a node in `home` found a stalled recovery or took a base backup. One failover ran the full check. Seven healthy streams changed their log host for a failed link,
+and 16 for a slow one. After a loss of 400, every node was promotable again after 34 to 90 s. During the rewinds after the first loss with two witnesses, about 430 pauses of 0.5 to 2.5 s occurred.
+
+The drill: before the site's loss, the check reported only the three rows that were hidden on purpose. At the end, 19 of 7,112,183 acknowledged inserts were missing, in 19 streams, all acknowledged within 0.07 s of the site's partition.
+353 former primaries rejoined by themselves. `dropped-transactions` listed 49 records for the other 47; every list was complete, and none was empty. `rejoin --discard-lost-commits` and the failback had no error.
+The 10 minutes without a fault were not repeated.
+
+### What stands in the way
+
+1. **The slowest machine.** 90% of 400 streams commit within the bound. All promotions now start at once, so a slow machine keeps its share of the streams; two waves could move some, but were [slower on the fourth run's machines](#the-fourth-run-of-400).
+   A promotion cannot move once its term is activated, and nothing measures a machine's speed before that.
+2. **A switchover's CPU time** on both machines, which were 56 to 75% busy. Higher limits per machine gained nothing.
+3. **`evacuate`'s survey,** 3.4 s: the read of the registry, and two rounds of timeouts that tell a lost machine from a slow one.
+4. **A candidate's last copy,** which took 1.5 to 3 s in two of the misses. The probable cause is a WAL receiver that restarts at its segment's start.
