@@ -555,8 +555,8 @@ void Attempt::end_seal() {
                 choice_.witness.name);
   }
   amend_last_copy_response(snapshot_, primary, seal_responses_);
-  // The term would start at lsn=0, and the witness would drop its log.
-  if (request_.policy.allow_data_loss && get_database_traits(base_).writes_without_term &&
+  // Such a node keeps its own log, which no synchronization replaces by the stream's.
+  if (is_seal_required && get_database_traits(base_).writes_without_term &&
       !seal_responses_.at(primary).is_log_intact) {
     return fail({ErrorCode::kHistoryDiverged, "the log of " + primary + " is not the stream's"},
                 primary);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "postgres/module_protocol.h"
+#include "postgres/witness_list.h"
 #include "postgres_control/node/conninfo.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/promotion/demotion_plans.h"
@@ -17,7 +18,9 @@ using enum PostgresNode::Type;
 /// Injects one fault at a chosen step. The parameter varies only the zones and the latencies.
 class DirectedFaultTest : public testing::TestWithParam<uint64_t> {
  protected:
-  DirectedFaultTest() {
+  explicit DirectedFaultTest(bool has_parallel_flush = false)
+      : deployment_(world_, report_, /*uses_two_witnesses=*/true, /*uses_object_store=*/false,
+                    has_parallel_flush) {
     for (PostgresNode* node : deployment_.list_nodes(kDatabase)) node->behavior.has_archive = true;
   }
 
@@ -62,7 +65,7 @@ class DirectedFaultTest : public testing::TestWithParam<uint64_t> {
 
   World world_{GetParam()};
   Report report_{world_, /*is_tracing=*/std::getenv("WALWITNESS_TEST_LOG") != nullptr};
-  Deployment deployment_{world_, report_, /*uses_two_witnesses=*/true};
+  Deployment deployment_;
   const Configuration& active_ = deployment_.record.active;
   PostgresNode& primary_ = *deployment_.find_node("db-0");
   PostgresNode& candidate_ = *deployment_.find_node("db-1");
@@ -282,6 +285,33 @@ TEST_P(DirectedFaultTest, PrimaryThatRestartsAtASegmentBoundaryIsNotMarkedAsAnOl
   expect_commit();
 }
 
+class ParallelFlushFaultTest : public DirectedFaultTest {
+ protected:
+  ParallelFlushFaultTest() : DirectedFaultTest(/*has_parallel_flush=*/true) {}
+};
+
+/// A synchronization would compare the logs only below commit_lsn, and can begin before the reload
+/// with which the seal's marker of an old disk takes effect.
+TEST_P(ParallelFlushFaultTest, PrimaryWhoseSealFindsMissingLogIsPromisedNoTerm) {
+  attach_stream();
+  wait_for_mirror();
+  const Term term = active_.term;
+  primary_.behavior.disk_resume_time = world_.get_time() + 101ms;
+  world_.run_for(100ms);
+  primary_.machine.lose_power();
+  primary_.files->sent_records.clear();
+  primary_.behavior.reload_latency = {20ms, 20ms};
+  for (const Member& witness : list_witnesses(active_))
+    deployment_.find_node(witness.name)->machine.lose_power();
+  ASSERT_TRUE(world_.run_until([&] { return active_.term > term; }, 30s));
+  EXPECT_NE(active_.primary.name, primary_.get_name());
+  EXPECT_EQ(
+      postgres::parse_witness_list(primary_.files->settings["synchronous_standby_names"]).term,
+      term);
+  expect_commit();
+}
+
+INSTANTIATE_TEST_SUITE_P(Topologies, ParallelFlushFaultTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Topologies, DirectedFaultTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
