@@ -86,3 +86,20 @@ have not measured. Published figures use the default policy.
 | No polling in the sender; or none at all, and no flag | A p50 of 2.7 and 2.9 ms against 2.1, each with one turn of over 90 ms. So the polling was not the regression |
 | No polling in a group's leader | No difference |
 | Turns of 5 s | No better, so the tail is not the start of a turn's sessions, which has drained after 0.2 s |
+
+## The published runs, and what stands in the way
+
+Runs of 20 s on dfa0d31b (real disk, 64 and 256 clients) and d8726127 (the others), against those of 9ea2762 and 8be230e. They are from different machines, and **did not alternate with the old code**, whose runs on the real disk had more steal time.
+
+| Case | Before | Now | Target | What stands in the way |
+|---|---|---|---|---|
+| Real disk, 16 clients | 0.84 (0.84–0.85) | 0.84 (0.84–0.87) | 0.85: **missed** | Not traced again. In [the earlier trace](parallel-flush.md#the-senders-wait-the-lock-and-the-journals-deadline), both ends delayed each other on the one disk, and a commit waited for the slower |
+| Real disk, 64 clients | 0.8 (0.79–0.85) | 0.86 (0.85–0.88) | Met | |
+| 800 µs, 64 clients | 0.83 | 0.96 (0.92–0.96) | Met | |
+| 40,000/s, real disk: p50 | 2.31 (2.02–2.65) | 1.3 (1.25–1.4) | 1.5: met | |
+| Its p99 | 9.98 (2.49–11.3) | 1.98 (1.84–2.21) | **Missed** | The wakeups of `WALWriteLock` |
+| 40,000/s, 200 µs: p50 | 1.26 | 1.49 (1.17–2.2) | Met | |
+| Its p99 | 1.62 | 1.8 (1.34–3.4) | **Missed** | Probably the same; not traced. The runs had 0.4, 1.2 and 5% steal time, in the order of their ratios, and the earlier one 0.1% |
+| 40,000/s, 800 µs: p50 | 2.12 | 1.37 and 3.39 | **Missed** | The same, at 90% of the capacity. The runs had 0.2 and 0.8% steal time |
+| Its p99 | 6.04 | 1.39 and 4.07 | **Missed** | |
+| No parallel flush, 800 µs, 64 clients, over `pg_receivewal` | 0.99 (0.97–1) | 0.98 | Above 1: **missed** | Both wait for [the same two flushes in turn](postgresql-commit-wait.md#a-flush-in-two-writes) |
