@@ -5,7 +5,8 @@ All four checks are model-run, by models that wrote none of the code, with scrip
 ## The check of dfa0d31b
 
 It aimed first at what the earlier checks had left out: Patroni, failover slots, the upgrade and the downgrade under faults, many streams on one log host, mirrors that have just joined, and torn journal writes.
-It then repeated all areas on the release's last product commit. **On dfa0d31b, 21 runs with 239 faults and 3.35 million acknowledged commits had no violation.** One hang was found and fixed before it.
+It then repeated all areas on the frozen commit. **On dfa0d31b, 21 runs with 239 faults and 3.35 million acknowledged commits had no violation.** One hang was found and fixed before it.
+The simulator then found [a lost commit](bug-rejected-primary-is-kept.md) that these runs had missed. Its fix, e85fa233, is the release's last product commit, and had [a shorter check](#runs-on-e85fa233) without a violation.
 
 ### Method
 
@@ -56,6 +57,25 @@ Labs ran with `--tls` and two replicas per stream, on tmpfs or on ext4 over it, 
 
 Before that, 41 runs on commits from 4469226c to 5e458801 had 575 faults and 5.5 million checked commits, with up to 14 streams on one log host. Of the 9 that failed, 2 were the doctored ones,
 1 showed the fault below, 1 met the first limit below, and 5 had errors in the scripts.
+
+### Runs on e85fa233
+
+They concentrated on restarted primaries: power losses with and without the witnesses, old disks and `--trust-disk`. In a new fault the restarted primary writes other WAL past the witnesses' end before they return.
+That fault did not run on dfa0d31b, so it is not known to detect the fixed loss.
+
+| Campaign | Database | Witnesses | Faults | Acknowledged commits | Recorded reads |
+|---|---|---|---|---|---|
+| The parallel flush | PostgreSQL 15 | 1 | 14 | 384,548 | 27,637 |
+| The parallel flush, without agents | PostgreSQL 18 | 2 | 12 | 553,933 | 27,023 |
+| The new fault, with the parallel flush and without agents | PostgreSQL 15 | 2 | 6 | 317,574 | 14,433 |
+| The same | PostgreSQL 17 | 1 | 8 | 256,077 | 13,910 |
+| Without the parallel flush | PostgreSQL 17 | 1 | 10 | 208,146 | 15,862 |
+| An override on a primary's old disk, with a directory store | PostgreSQL 15 | 1 | 1 | 5,043 | |
+| Patroni | PostgreSQL 15 | 1 | 14 | 33,102 | 17,041 |
+| Power losses | `walkv` | 2 | 7 | 7,159 | 11,556 |
+
+**One standby of PostgreSQL 18 crashed** after a promotion whose timeline began 8 bytes before the end of a 1 MiB segment. It logged an invalid `contrecord` length, and then panicked because it could not open
+that segment of the new timeline, whose stream it had started at the next segment. It was started again, and ended with the primary's rows. The cause was not traced.
 
 ### Fault and limits
 

@@ -182,4 +182,5 @@ The review of dfa0d31b read every change to an existing test since 79d3dd94, and
 | e4bcd541, 7e9fede3 | The modelled PostgreSQL clears its WAL buffers at a crash, and writes only whole messages | Both follow the real server. No oracle changed |
 | 249d0488 | The fixtures of 0.4.0 are written again | Stricter: a third one has more formats. Those of the releases are unchanged |
 | dfa0d31b | The mutants' seeds are recorded again | The same mutants |
+| e85fa233, reviewed later | `DirectedFaultTest` takes a parameter for the parallel flush | As strict: the existing tests keep their settings |
 | 375523a1 | `aes_gcm_avx2_test.cc` is deleted | Its cipher is gone |
