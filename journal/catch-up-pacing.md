@@ -45,7 +45,7 @@ One real standby returns after 15 s, to a primary with 60 MB/s of WAL in 4,000 c
 ## The limit was the target
 
 At 400,000 commits/s without a store, the catch-up averaged 1,104 MB/s, where 1,200 would shrink the backlog as fast as it grew. The rate that the median allows was limited to exactly twice the write rate, and it starts lower and backs off
-after a slow window, so its average had to miss. With a limit of 2.3, one short run went from 977 to 1,137 MB/s, at the same p99 of 2.2 to 2.9 ms. The limit is now 2.25; [Performance](../docs/performance.md#retention) has the result.
+after a slow window, so its average had to miss. With a limit of 2.3, one short run went from 977 to 1,137 MB/s, at the same p99 of 2.2 to 2.9 ms. The limit is now 2.25; that gained nothing in three runs of 20 s, which had 1,069 MB/s (1,047 to 1,190). What holds the rate there was not traced.
 
 ## Details that left the manual
 

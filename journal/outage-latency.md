@@ -112,6 +112,26 @@ A stream that needs over 5 s per object keeps nothing, since its small messages 
 - A run on a busy machine failed because a returning standby was told that its segment had been removed. By reading, the release of offloaded log can overtake a read of the device, and a standby whose slot is not confirmed yet
   got that error. Such a read now continues in the store. We did not reproduce it.
 
+## Release 0.4.0
+
+[Performance](../docs/performance.md#retention) has dfa0d31b. This is where its time went in the second of the three rounds: cores running, and after the slash threads waiting for a CPU, from `schedstat` over 10 s. The limit is 32 vCPUs.
+
+| Commits/s | Phase | Lanes | Forwarders | Codec | Store | Writer | Benchmark | Median window, ms |
+|---|---|---|---|---|---|---|---|---|
+| 400,000 | Control | 7.4 / 0.01 | 0.9 / 0.05 | | | 0.4 / 0.02 | 9.0 / 0.13 | 1.4 |
+| | Outage | 6.9 / 0.04 | 0.6 / 0.06 | 0.4 / 0.15 | 0.2 / 0.10 | 0.4 / 0.02 | 8.5 / 0.11 | 1.6 |
+| | Return | 7.5 / 0.02 | 1.8 / 0.22 | 0.9 / 0.57 | 0.4 / 0.24 | 0.4 / 0.02 | 9.6 / 0.28 | 1.7 |
+| 1,200,000 | Control | 8.4 / 0.01 | 2.3 / 0.09 | | | 0.3 / 0.02 | 10.8 / 0.27 | 1.7 |
+| | Outage | 8.1 / 0.02 | 1.6 / 0.24 | 0.9 / 0.42 | 0.4 / 0.27 | 0.3 / 0.02 | 9.3 / 0.37 | 1.8 |
+| | Return | 6.4 / **2.8** | 5.0 / 2.3 | 2.6 / 3.0 | 1.3 / 1.1 | 0.3 / 0.15 | 11.6 / 2.1 | 52 |
+
+What stands in the way:
+
+- **The return at 1,200,000** takes 27 vCPUs, 12 of them for the benchmark, and lanes then wait for a CPU. The pacing of offloaded log ignores the commits' latency; it should back off, as that of the device's reads does.
+  The catch-up reached 3,442 MB/s of the 3,600 that the target needs. The first run's 1.5 to 2.4 s were not profiled.
+- **The outage at 1,200,000** had worst windows of 2.2, 4.0 and 1,242 ms. The last came just after the script's time for the store's failure, which its phases place only roughly, and was not traced. While the store is down, the backlog is written to and then read from the device.
+- **The return's first window at 400,000** had 2.7, 3.5 and 7.0 ms, and 23 on new memory. It has 40 logins and the first downloads. Its median meets the target by 0.07 ms, against a control whose own worst windows were 1.6 to 2.6.
+
 ## The published figures before these changes
 
 `scripts/measure-offload.py --directory DIR --wal FILE --before 2 --after 66 --store-down-at 40` runs 40 streams with PostgreSQL's protocol and TLS at 400,000 commits/s (600 MB/s, Zipf 0.5).
