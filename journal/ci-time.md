@@ -83,7 +83,19 @@ All of CI passed in 30 minutes on 375523a1, with 24 workers, a warm compiler cac
 | Beside those: lint, mutants, PostgreSQL 18 | 11.9, 1.4 and 2.5 | 67, 10 and 9 |
 
 The first three rows run in turn, and an empty cache adds about 200 CPU-minutes of builds. 20 minutes would need about 48 workers, and the fault campaigns beside other labs.
-**The default stays 12 workers.** With 22 and 24, the two previous runs had failed: on a wrong message of `attach`, on a test that ignored Patroni's election, and on a file that appeared while a test removed a server's directory.
+With 22 and 24 workers, the two previous runs had failed: on a wrong message of `attach`, on a test that ignored Patroni's election, and on a file that appeared while a test removed a server's directory.
+
+## The default of 24 workers
+
+| Commit | Run | Workers | Other work | Time | Result |
+|---|---|---|---|---|---|
+| 4469226c | All of CI | 12 | None | 32 minutes | One failure, from [a bug that shows on a fast, idle machine](bug-mirror-acknowledges-on-old-slots.md#the-reverse-an-idle-mirror-learned-of-the-first-active-slot-a-second-late) |
+| 3520fe86 | Integration tests | 20 | A load of about 150 | 20 minutes | Passed |
+| A later commit | Integration tests | 24 | A load of about 150 | 22 minutes | Passed |
+| eef14489 | All of CI | 24 | A load of 130 to 275, and outdated seeds for the mutants | 53 minutes | Passed |
+
+So 24 workers passed three times in a row, counting 375523a1, and twice as all of CI. They are now the default on 32 CPUs.
+The wrong guess was that load causes the remaining failures: the last one needed a machine on which the test's next step came within a second.
 
 ## Details that left the manual
 
