@@ -1,11 +1,14 @@
 # The checks of release 0.4.0
 
 Most checks ran on dfa0d31b. The last product commit, e85fa233, then changed [one condition](bug-rejected-primary-is-kept.md). Every check was model-run, on one
-machine with 32 vCPUs that also ran CI, at a load of 90 to 480. CI, the simulator's seeds and the [history check](history-check-0.4.0.md) are not part of this entry.
+machine with 32 vCPUs that also ran CI, at a load of 90 to 480. CI and the [history check](history-check-0.4.0.md) are not part of this entry.
 
 ## On e85fa233
 
 Only the regression scripts were repeated. When this entry was written, 90 of the 146 had ended, among them all of lost data and wrong answers, and 90 had passed.
+
+The simulator had passed seeds 1 to 10,000 in each of four modes: the default, `--two-witnesses`, `--postgres` and `--postgres --parallel-flush`. It was still running.
+100,000 seeds in each of nine modes cost about 50 CPU-hours, which the machine did not have beside the other checks.
 
 ## On dfa0d31b
 
