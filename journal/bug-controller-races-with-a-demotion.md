@@ -15,3 +15,11 @@ the lock until the postmaster has signaled its session, for up to 2 s. The test 
 timeout ended a demotion that it had blocked in an earlier one.
 
 **Cost.** None.
+
+## A demotion that timed out was not repeated
+
+CI found this once, while the test had paused the controllers. The successor took 4.3 s to connect to the former primary, so the demotion's request timed out.
+`promote` repeated the configuration only to the successor, which waited 120 s for the demotion. A running controller would have repeated it.
+
+The command now repeats both. With the successor's startup process stopped for 4.3 s, `promote` had not ended after 18 s in two runs before the fix, and ended in both after it.
+That reproduction must hit a window of 25 ms, so it is not among the tests.

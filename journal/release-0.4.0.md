@@ -1,14 +1,21 @@
 # The checks of release 0.4.0
 
-Most checks ran on dfa0d31b. The last product commit, e85fa233, then changed [one condition](bug-rejected-primary-is-kept.md). Every check was model-run, on one
+Most checks ran on dfa0d31b. e85fa233 then changed [one condition](bug-rejected-primary-is-kept.md). After all of these checks, `promote` was changed to
+[repeat a demotion](bug-controller-races-with-a-demotion.md#a-demotion-that-timed-out-was-not-repeated). Every check was model-run, on one
 machine with 32 vCPUs that also ran CI, at a load of 90 to 480. CI and the [history check](history-check-0.4.0.md) are not part of this entry.
 
 ## On e85fa233
 
-Only the regression scripts were repeated. When this entry was written, 90 of the 146 had ended, among them all of lost data and wrong answers, and 90 had passed.
+143 of the 146 regression scripts passed; the others are the first three failures below. The README's commands from a fresh clone and the packaged upgrade passed too.
 
-The simulator had passed seeds 1 to 10,000 in each of four modes: the default, `--two-witnesses`, `--postgres` and `--postgres --parallel-flush`. It was still running.
-100,000 seeds in each of nine modes cost about 50 CPU-hours, which the machine did not have beside the other checks.
+The simulator ran seeds 1 to 10,000 in each of seven modes, and a part of them with `--short-history`. 100,000 seeds in each of nine modes cost about 50 CPU-hours, which
+the machine did not have beside the other checks. Three seeds ended with `no_progress`, and are not traced:
+
+| Mode | Seeds that failed |
+|---|---|
+| The default, `--two-witnesses`, `--object-store`, `--postgres`, `--postgres --parallel-flush` | None |
+| `--postgres --object-store` | 4219: the controller waits for a silent primary, because the witness has less log than the term's start. 7901: a standby keeps connecting to the former witness |
+| `--reuse-hosts` | 9382: the witnesses stay sealed |
 
 ## On dfa0d31b
 
@@ -68,7 +75,7 @@ Every flag of 0.3.0's `walwitness`, `walkv` and `walwitness-bench` still exists.
 
 ## Not run
 
-- On e85fa233, every check of this entry other than the regression scripts.
+- On e85fa233, the tests on PostgreSQL 16 and 17, SeaweedFS, and the simulator with `--failure-domains`.
 - Most pairs of a test and PostgreSQL 16, 17 or 18, as counted above.
 - The three scripts for running beside 0.1.0, which is no longer supported, and the scripts' controls and random campaigns.
 - The units under systemd: a substitute for `systemctl` ran their commands. Nor did `apt-get` resolve the package's dependencies, which were installed already.

@@ -1,4 +1,5 @@
 #include "operator/reconfigure_command.h"
+#include "protocol/safety_fields.h"
 
 namespace walwitness {
 namespace {
@@ -175,6 +176,12 @@ void ReconfigureCommand::handle_primary_status(const Configuration& active,
   };
   context_.nodes.apply_configuration(active.primary, active, context_.options.request_timeout,
                                      lifetime_.guard(on_applied));
+  // The promotion waits for the demotion, whose request can have timed out too.
+  const std::optional<DemotedPrimary> demoted = kDemotedPrimaryField.get_value(active);
+  if (const Member* node = demoted ? find_member(active.replicas, demoted->name) : nullptr) {
+    context_.nodes.apply_configuration(*node, active, context_.options.request_timeout,
+                                       [](const Status&) {});
+  }
 }
 
 }  // namespace walwitness
