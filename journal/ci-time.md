@@ -85,7 +85,7 @@ All of CI passed in 30 minutes on 375523a1, with 24 workers, a warm compiler cac
 The first three rows run in turn, and an empty cache adds about 200 CPU-minutes of builds. 20 minutes would need about 48 workers, and the fault campaigns beside other labs.
 With 22 and 24 workers, the two previous runs had failed: on a wrong message of `attach`, on a test that ignored Patroni's election, and on a file that appeared while a test removed a server's directory.
 
-## The default of 24 workers
+## A second try with 24 workers
 
 | Commit | Run | Workers | Other work | Time | Result |
 |---|---|---|---|---|---|
@@ -93,9 +93,10 @@ With 22 and 24 workers, the two previous runs had failed: on a wrong message of 
 | 3520fe86 | Integration tests | 20 | A load of about 150 | 20 minutes | Passed |
 | A later commit | Integration tests | 24 | A load of about 150 | 22 minutes | Passed |
 | eef14489 | All of CI | 24 | A load of 130 to 275, and outdated seeds for the mutants | 53 minutes | Passed |
+| 132b4d92 | CI, ended early | 24 | The simulator, and other labs at first | Its tests, 12 minutes | One failure: [a demotion was not repeated](bug-controller-races-with-a-demotion.md#a-demotion-that-timed-out-was-not-repeated) |
+| 6ccd7381 | All of CI | 24 | Two more labs | Its tests, 12 minutes | One failure: a killed server's socket had a lock file whose PID another process had. The lab now removes it |
 
-So 24 workers passed three times in a row, counting 375523a1, and twice as all of CI. They are now the default on 32 CPUs.
-The wrong guess was that load causes the remaining failures: the last one needed a machine on which the test's next step came within a second.
+With 24 workers, the 32,768 PIDs are reused every 30 s or less. All of CI has not passed three times in a row with them, so **the default is 12**.
 
 ## Details that left the manual
 

@@ -6,7 +6,8 @@ All four checks are model-run, by models that wrote none of the code, with scrip
 
 It aimed first at what the earlier checks had left out: Patroni, failover slots, the upgrade and the downgrade under faults, many streams on one log host, mirrors that have just joined, and torn journal writes.
 It then repeated all areas on the frozen commit. **On dfa0d31b, 21 runs with 239 faults and 3.35 million acknowledged commits had no violation.** One hang was found and fixed before it.
-The simulator then found [a lost commit](bug-rejected-primary-is-kept.md) that these runs had missed. Its fix, e85fa233, is the release's last product commit, and had [a shorter check](#runs-on-e85fa233) without a violation.
+The simulator then found [a lost commit](bug-rejected-primary-is-kept.md) that these runs had missed. Its fix, e85fa233, had [a shorter check](#runs-on-e85fa233) without a violation.
+The last product commit is 6ccd7381. Its author repeated four of the campaigns on it, with 43 faults and 1.0 million commits, also without a violation.
 
 ### Method
 

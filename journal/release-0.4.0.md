@@ -9,13 +9,13 @@ machine with 32 vCPUs that also ran CI, at a load of 90 to 480. CI and the [hist
 143 of the 146 regression scripts passed; the others are the first three failures below. The README's commands from a fresh clone and the packaged upgrade passed too.
 
 The simulator ran seeds 1 to 10,000 in each of seven modes, and a part of them with `--short-history`. 100,000 seeds in each of nine modes cost about 50 CPU-hours, which
-the machine did not have beside the other checks. Three seeds ended with `no_progress`, and are not traced:
+the machine did not have beside the other checks. Three seeds ended with `no_progress`:
 
 | Mode | Seeds that failed |
 |---|---|
 | The default, `--two-witnesses`, `--object-store`, `--postgres`, `--postgres --parallel-flush` | None |
-| `--postgres --object-store` | 4219: the controller waits for a silent primary, because the witness has less log than the term's start. 7901: a standby keeps connecting to the former witness |
-| `--reuse-hosts` | 9382: the witnesses stay sealed |
+| `--postgres --object-store` | 4219 and 7901: the override is refused because the store has more log than the running members. The simulated operator does not stop them, as the error asks |
+| `--reuse-hosts` | 9382: both candidates need log that no node retains. Not traced |
 
 ## On dfa0d31b
 

@@ -27,7 +27,7 @@ def pytest_configure():
 
 def pytest_xdist_auto_num_workers():
     """A lab has about 15 processes, which mostly wait for timers."""
-    return min(max(len(os.sched_getaffinity(0)) * 3 // 4, 3), 24)
+    return min(max(len(os.sched_getaffinity(0)) // 2, 3), 12)
 
 
 def pytest_collection_modifyitems(items):

@@ -77,11 +77,12 @@ def run_as_server_user(
 
 
 def release_shared_memory(data_directory: Path) -> None:
-    """Removes the System V segment and the lock file of a killed server, once it has exited."""
+    """Removes the System V segment and the lock files of a killed server, once it has exited."""
     lock_path = data_directory / "postmaster.pid"
     if not lock_path.exists():
         return
-    key_and_id = " ".join(lock_path.read_text().splitlines()[6:7]).split()
+    lines = lock_path.read_text().splitlines()
+    key_and_id = " ".join(lines[6:7]).split()
     deadline = time.monotonic() + DETACH_TIMEOUT_SECONDS
     while True:
         segments = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
@@ -93,4 +94,7 @@ def release_shared_memory(data_directory: Path) -> None:
         time.sleep(0.01)
     if segment:
         ctypes.CDLL(None).shmctl(int(segment[1]), IPC_RMID, None)
+    # The next server would refuse to start while another process has the PID in either file.
+    if len(lines) > 4 and lines[4]:
+        (data_directory / lines[4] / f".s.PGSQL.{lines[3]}.lock").unlink(missing_ok=True)
     lock_path.unlink(missing_ok=True)
